@@ -59,6 +59,52 @@ WINTRAIL_KERNEL uint32_t assign_histogram_slots(std::span<const double> values, 
   return end;
 }
 
+struct EncodedValue {
+  uint64_t difference = 0;  // From the previous code.
+  uint64_t count = 0;
+};
+
+constexpr size_t kMaxEncodedValueBytes = 2 * columnar::kMaxVarintBytes;
+constexpr uint64_t kShortVarintEnd = 1 << 14;
+
+// For a number below kShortVarintEnd. It writes two bytes.
+char* store_short_varint(char* output, uint64_t number) {
+  const auto is_long = static_cast<uint64_t>(number >= 0x80);
+  columnar::store_unaligned(output, static_cast<uint16_t>((number & 0x7f) | (is_long << 7) | (number >> 7 << 8)));
+  return output + 1 + is_long;
+}
+
+// Returns the end. The form and the sizes are unpredictable, so usual values take no branch on them.
+[[gnu::always_inline]] inline char* store_value(char* output, EncodedValue value) {
+  const auto [difference, count] = value;
+  const auto is_single = static_cast<uint64_t>(count == 1) & static_cast<uint64_t>(difference <= UINT64_MAX / 4);
+  const uint64_t has_difference = (is_single ^ 1) & static_cast<uint64_t>(difference != 1);
+  const uint64_t header =
+      (4 * (count ^ ((count ^ difference) & -is_single))) + (kSingleSample * is_single) + (kGeneral * has_difference);
+  if ((header | difference) < kShortVarintEnd) [[likely]] {
+    output = store_short_varint(output, header);
+    return output + ((store_short_varint(output, difference) - output) & -has_difference);
+  }
+  output = columnar::store_varint(output, header);
+  return has_difference != 0 ? columnar::store_varint(output, difference) : output;
+}
+
+[[gnu::always_inline]] inline EncodedValue read_value(columnar::ByteReader& input) {
+  const uint64_t header = input.read_varint();
+  const uint64_t form = header % 4;
+  if (form >= kGeneral) return {input.read_varint(), header / 4};
+  const uint64_t changed_bits = (header / 4) ^ 1;
+  return {1 ^ (changed_bits & -form), 1 ^ (changed_bits & (form - 1))};
+}
+
+size_t read_exponent(columnar::ByteReader& input) {
+  const size_t byte_count = input.get_remaining_bytes().size();
+  const auto exponent = input.read_varint();
+  if (exponent > kSortKeyExponent || input.empty())
+    throw_failure(ErrorCode::kCorrupt, "a distribution of {} bytes has the exponent {}", byte_count, exponent);
+  return exponent;
+}
+
 Distribution count_keys(std::vector<uint64_t>& keys) {
   thread_local const hwy::Sorter sort_keys;
   sort_keys(keys.data(), keys.size(), hwy::SortAscending());
@@ -122,29 +168,76 @@ Distribution merge_distributions(const Distribution& left, const Distribution& r
 }
 
 std::string encode_distribution(const Distribution& distribution, const CancellationFlag& is_cancelled) {
+  constexpr size_t kBatchSize = 256;
   columnar::ByteBuffer encoded;
   size_t exponent = 0;
   uint64_t previous_code = 0;
-  // A value that needs a greater exponent starts the pass again. Nearly always, one of the first few does.
-  for (size_t index = 0; index < distribution.size();) {
+  for (std::span<const ValueCount> remaining = distribution; !remaining.empty();) {
     check_cancellation(is_cancelled);
-    const auto [key, count] = distribution[index];
-    const uint64_t code = convert_key_to_code(key, exponent);
-    if (convert_code_to_key(code, exponent) != key) [[unlikely]] {
-      exponent = find_exponent(key, exponent);
-      index = 0;
-      previous_code = 0;
-      encoded.clear();
-      continue;
+    if (encoded.empty()) columnar::write_varint(encoded, exponent);
+    const std::span batch = remaining.first(std::min(remaining.size(), kBatchSize));
+    remaining = remaining.subspan(batch.size());
+    char* output = encoded.reserve_tail(batch.size() * kMaxEncodedValueBytes);
+    for (const auto [key, count] : batch) {
+      const uint64_t code = convert_key_to_code(key, exponent);
+      // A value that needs a greater exponent starts the pass again. Nearly always, one of the first few does.
+      if (convert_code_to_key(code, exponent) != key) [[unlikely]] {
+        exponent = find_exponent(key, exponent);
+        remaining = distribution;
+        previous_code = 0;
+        output = encoded.data();
+        break;
+      }
+      output = store_value(output, {code - std::exchange(previous_code, code), count});
     }
-    if (index++ == 0) columnar::write_varint(encoded, exponent);
-    const uint64_t difference = code - std::exchange(previous_code, code);
-    const bool is_single = count == 1 && difference <= UINT64_MAX / 4;
-    columnar::write_varint(
-        encoded, is_single ? (4 * difference) + kSingleSample : (4 * count) + (difference == 1 ? kNextCode : kGeneral));
-    if (!is_single && difference != 1) columnar::write_varint(encoded, difference);
+    encoded.set_end(output);
   }
   return {encoded.data(), encoded.size()};
+}
+
+std::optional<std::string> insert_into_distribution(std::string_view encoded, const Distribution& added,
+                                                    const CancellationFlag& is_cancelled) {
+  columnar::ByteReader input(encoded);
+  const size_t exponent = read_exponent(input);
+  const auto is_exact = [&](const ValueCount& value) {
+    return convert_code_to_key(convert_key_to_code(value.key, exponent), exponent) == value.key;
+  };
+  if (!std::ranges::all_of(added, is_exact)) return std::nullopt;
+  // With it, the codes of decimals order like sort keys.
+  const uint64_t sign_bit = exponent == kSortKeyExponent ? 0 : kDoubleSignBit;
+  columnar::ByteBuffer output;
+  output.reserve_tail(encoded.size() + (2 * added.size()));
+  uint64_t input_code = 0;
+  uint64_t output_code = 0;
+  const auto append_value = [&](uint64_t code, uint64_t count) {
+    output.set_end(
+        store_value(output.reserve_tail(kMaxEncodedValueBytes), {code - std::exchange(output_code, code), count}));
+  };
+  const char* uncopied = encoded.data();
+  for (auto next = added.begin(); next != added.end();) {
+    check_cancellation(is_cancelled);
+    const auto get_next_code = [&] { return convert_key_to_code(next->key, exponent); };
+    // The stored values before the next added one keep their bytes.
+    const uint64_t end_code = get_next_code() ^ sign_bit;
+    const char* end = nullptr;
+    EncodedValue stored;
+    do {
+      end = input.get_remaining_bytes().data();
+      output_code = input_code;
+      stored = input.empty() ? EncodedValue() : read_value(input);
+      input_code += stored.difference;
+    } while (end != encoded.end() && (input_code ^ sign_bit) < end_code);
+    output.append(std::string_view(uncopied, end));
+    uncopied = input.get_remaining_bytes().data();
+    for (; next != added.end() && (end == encoded.end() || (get_next_code() ^ sign_bit) < (input_code ^ sign_bit));
+         ++next)
+      append_value(get_next_code(), next->count);
+    if (end == encoded.end()) break;
+    if (next != added.end() && get_next_code() == input_code) stored.count += next++->count;
+    append_value(input_code, stored.count);
+  }
+  output.append(std::string_view(uncopied, encoded.end()));
+  return std::string(output.get_view());
 }
 
 size_t estimate_distribution_bytes(std::string_view encoded) {
@@ -155,18 +248,13 @@ size_t estimate_distribution_bytes(std::string_view encoded) {
 
 Distribution decode_distribution(std::string_view encoded, const CancellationFlag& is_cancelled) {
   columnar::ByteReader input(encoded);
-  const auto exponent = input.read_varint();
-  if (exponent > kSortKeyExponent || input.empty()) {
-    throw_failure(ErrorCode::kCorrupt, "a distribution of {} bytes has the exponent {}", encoded.size(), exponent);
-  }
+  const size_t exponent = read_exponent(input);
   Distribution distribution;
   distribution.reserve(estimate_distribution_bytes(encoded) / sizeof(ValueCount));
   for (uint64_t code = 0; !input.empty();) {
     check_cancellation(is_cancelled);
-    const auto header = input.read_varint();
-    const uint64_t form = header % 4;
-    const uint64_t count = form == kSingleSample ? 1 : header / 4;
-    code += form >= kGeneral ? input.read_varint() : form == kNextCode ? 1 : header / 4;
+    const auto [difference, count] = read_value(input);
+    code += difference;
     const uint64_t key = convert_code_to_key(code, exponent);
     if (count == 0 || count > kMaxValueCount || (!distribution.empty() && key <= distribution.back().key)) {
       throw_failure(ErrorCode::kCorrupt, "a distribution has a value out of order or an invalid count");

@@ -10,6 +10,7 @@
 //   form 2   The count is x, and a varint with the difference from the previous code follows.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,6 +36,10 @@ Distribution merge_distributions(const Distribution& left, const Distribution& r
                                  const CancellationFlag& is_cancelled);
 // `distribution` must not be empty.
 std::string encode_distribution(const Distribution& distribution, const CancellationFlag& is_cancelled);
+// Returns the encoding of the sum without decoding `encoded`, unless a value of `added` needs another exponent. It
+// checks only what it must read.
+std::optional<std::string> insert_into_distribution(std::string_view encoded, const Distribution& added,
+                                                    const CancellationFlag& is_cancelled);
 // The memory that decode_distribution takes.
 size_t estimate_distribution_bytes(std::string_view encoded);
 // Also throws Failure(kCorrupt).

@@ -90,6 +90,22 @@ Distribution sum_distributions(std::span<const BucketEntry> entries, const Cance
   return merge_distributions(left, right, is_cancelled);
 }
 
+// Late rows and refreshes add a few values to each of many large distributions.
+std::string merge_encoded_distributions(std::span<const BucketEntry> entries, const CancellationFlag& is_cancelled) {
+  constexpr size_t kMinSizeRatio = 2;
+  const auto largest = std::ranges::max_element(entries, {}, &BucketEntry::count);
+  uint64_t other_bytes = 0;
+  for (const BucketEntry& entry : entries) other_bytes += &entry == &*largest ? 0 : entry.count;
+  if (entries.size() == 1 || kMinSizeRatio * other_bytes > largest->count)
+    return encode_distribution(sum_distributions(entries, is_cancelled), is_cancelled);
+  std::vector<BucketEntry> others(entries.begin(), largest);
+  others.insert(others.end(), largest + 1, entries.end());
+  const Distribution added = sum_distributions(others, is_cancelled);
+  WorkGuard::reserve_bytes((2 * (largest->count + other_bytes)) + (added.size() * sizeof(ValueCount)));
+  std::optional<std::string> sum = insert_into_distribution(largest->get_payload(), added, is_cancelled);
+  return sum ? *std::move(sum) : encode_distribution(sum_distributions(entries, is_cancelled), is_cancelled);
+}
+
 }  // namespace
 
 void SampleSummary::merge(Accumulation accumulation, const SampleSummary& other) {
@@ -190,9 +206,7 @@ std::string resolve_tied_samples(std::string counts, Accumulation accumulation, 
 
 std::string merge_payloads(Accumulation accumulation, std::span<const BucketEntry> entries,
                            const CancellationFlag& is_cancelled) {
-  if (accumulation == Accumulation::kDistribution) {
-    return encode_distribution(sum_distributions(entries, is_cancelled), is_cancelled);
-  }
+  if (accumulation == Accumulation::kDistribution) return merge_encoded_distributions(entries, is_cancelled);
   if (accumulation == Accumulation::kSequence) {
     std::string payload;
     for (const BucketEntry& entry : entries) payload.append(entry.get_payload());
