@@ -14,7 +14,8 @@ TEST(DistributionInsertTest, GivesTheEncodingOfTheSumUnlessTheExponentGrows) {
     const auto range = random.draw_element<int64_t>({10, 3000, int64_t{1} << 40});
     std::vector<double> values;
     for (size_t index = 0; index < count; ++index) {
-      const double value = static_cast<double>(static_cast<int64_t>(random.draw_index(range)) - (range / 4)) / scale;
+      const int64_t code = static_cast<int64_t>(random.draw_index(range)) - (range / 4);
+      const double value = static_cast<double>(code) / scale;
       values.insert(values.end(), random.draw_bool(0.01) ? 5000 : random.draw_element<size_t>({1, 1, 2, 40}), value);
       if (has_special_values) values.push_back(random.draw_element<double>({NAN, -0.0, HUGE_VAL, -HUGE_VAL}));
     }
