@@ -25,7 +25,7 @@ constexpr size_t kKeySize = 11;
 constexpr unsigned kMaxHashBits = 14;
 constexpr uint32_t kMinMatchSize = 6;
 // The passes alternate on this much text, whose lists stay in the first-level cache.
-constexpr size_t kChunkBytes = 2048;
+constexpr size_t kChunkBytes = 4096;
 // No comparison starts this near to the end of the text, so a window can be loaded at the end of each match.
 constexpr size_t kTailBytes = 2 * kWindowSize;
 
@@ -37,6 +37,9 @@ struct BlockHeader {
 };
 
 size_t count_windows(size_t byte_count) { return (byte_count + kWindowSize - 1) / kWindowSize; }
+
+// Fresh buffers are not in the cache, and a load waits for each earlier store that it overlaps.
+[[gnu::always_inline]] inline void prefetch_output(const char* output) { __builtin_prefetch(output + 2048, 1); }
 
 // Both ranges must be padded. They may overlap by the padding.
 [[gnu::always_inline]] inline void copy_windows(char* destination, const char* source, size_t byte_count) {
@@ -91,6 +94,7 @@ class SequenceWriter {
     uint64_t high_carry = high_carry_;
     const char* const chunk = text_.data() + start;
     for (size_t offset = 0; offset < end - start; offset += kWindowSize) {
+      __builtin_prefetch(chunk + offset + kChunkBytes);
       const TextWindow window(chunk + offset);
       const uint64_t high_bytes = window.match_range(0x80, UINT8_MAX);
       const uint64_t word_bytes = window.match_digits() | window.match_range('A', UINT8_MAX);
@@ -120,14 +124,14 @@ class SequenceWriter {
     const unsigned shift = 64 - hash_bits_;
     const size_t chunk_start = chunk_start_;
     uint32_t* distance = distances_.data() + 1;
-#pragma clang loop vectorize(disable) unroll_count(4)
+#pragma unroll 4
     for (const uint16_t anchor : std::span(anchors_.data(), anchor_count)) {
       const size_t position = chunk_start + anchor;
       const uint64_t hash = (load_unaligned<uint64_t>(text + position) +
                              (load_unaligned<uint64_t>(text + position + kKeySize - sizeof(uint64_t)) * 9)) *
                             0x9e3779b97f4a7c15;
-      // More bits of the hash are added above the position, so the difference is small only if they are equal.
-      const uint32_t entry = position + (static_cast<uint32_t>(hash >> 32) << kDistanceBits);
+      // Other bits of the hash are added above the position, so the difference is small only if they are equal.
+      const uint32_t entry = position + (static_cast<uint32_t>(hash) & ~kMaxDistance);
       *distance++ = entry - std::exchange(entries[hash >> shift], entry);
     }
     distances_[0] = 0;
@@ -262,6 +266,8 @@ WINTRAIL_KERNEL char* pack_literals(const char* literals, BlockHeader& header, c
     const uint64_t hex_digits = window.match_hex_digits() & present & ~kTableFlag;
     const bool is_table = 2 * std::popcount(repeated) > std::popcount(hex_digits) + 16;
     store_unaligned(masks, is_table ? repeated | kTableFlag : hex_digits);
+    prefetch_output(kept_end);
+    prefetch_output(digit_end);
     kept_end = copy_kept_bytes(window, (is_table ? repeated : hex_digits) | ~present, kept_end);
     if (!is_table) digit_end = copy_kept_bytes(window, ~hex_digits, digit_end);
   }
@@ -287,6 +293,7 @@ WINTRAIL_KERNEL void unpack_literals(ByteReader& input, const BlockHeader& heade
     return std::exchange(bytes, {bytes.begin() + count, bytes.end()}).begin();
   };
   for (size_t offset = 0; offset < literal_count; offset += kWindowSize, masks += sizeof(uint64_t)) {
+    prefetch_output(literals + offset);
     const auto mask = load_unaligned<uint64_t>(masks);
     const uint64_t kept = (~mask | kTableFlag) & make_low_mask(literal_count - offset);
     if ((mask & kTableFlag) != 0) {
@@ -312,6 +319,8 @@ WINTRAIL_KERNEL size_t apply_sequences(std::string_view sequences, std::string_v
     check_format(literal_offset + literal_count <= literals.size() && start + size <= output.size() &&
                      std::min(size, kWindowSize) <= distance && distance <= start,
                  "a compressed sequence is out of bounds");
+    prefetch_output(output.data() + offset);
+    prefetch_output(output.data() + offset + kWindowSize);
     copy_windows(output.data() + offset, literals.data() + literal_offset, literal_count);
     copy_windows(output.data() + start, output.data() + start - distance, size);
     literal_offset += literal_count;
