@@ -7,7 +7,7 @@ LZ4 needs 2 ns a byte on rows: it hashes each byte of every id, and its matches 
 
 ## Design
 
-`row_compressor.h` has the format. Each step is a loop over a list, whose iterations hardly depend on each other:
+`row_compressor.h` has the format, and `match_finder.h` the first four steps. Each step is a loop over a list, whose iterations hardly depend on each other:
 
 1. Vector compares list the *anchors*: the starts of words and of a record's lengths.
 2. Each anchor swaps its entry in one hash table. The entry holds more bits of the hash, so the difference of the two entries says whether the key has occurred, without a load of that text.
@@ -58,7 +58,8 @@ Both codecs ran in one process on a busy Xeon (Emerald Rapids), with AVX-512. `p
 | `stack-trace` | 2,957 | 752; 4,070; 957 | 624; 2,459; 426 |
 | Real logs | 170 | 43.5; 257; 54 | 44.5; 91; 21 |
 
-A segment of 128 KiB or more is also no longer copied before it is compressed, which took 21 ns a line.
+A segment of 128 KiB or more is also no longer copied before it is compressed, which took 21 ns a line. Into memory outside the cache, decoding took 85 ns a row,
+and 63 ns with prefetches of the output. Prefetching the compressor's literals gained nothing.
 
 ## In inserted parts
 
@@ -76,10 +77,40 @@ The dictionaries of a granule have 15 to 50 KB, and no duplicate entries. Cells 
 In `part_benchmark`, with both builds on one processor, a seal of `incident` lines fell from 616 to 580 ns and the first merge from 822 to 813, with the same bytes. Reading one row of an inserted granule took 36.8 µs in both:
 LZ4 stops after the records that a reader needs, and the row codec decodes all of them in that time. Merges write the same bytes as before.
 
+### The same match finder, in LZ4's format
+
+On small dictionaries the row codec loses by its tokens of four bytes. So `compress_words` now writes LZ4 blocks from the same `MatchFinder`, instead of its four lanes, and takes all templates and lines of a seal from 2 KiB on.
+Any release reads them. Cells have the ratio of the bytes to the library's, and ns a line to compress; the library took 45, 40, 107 and 1,584.
+
+| Match finder | Templates of `incident` | Its lines | Templates of real logs | Lines of `stack-trace` |
+|---|---|---|---|---|
+| The four lanes | 1.77; 22 | 1.55; 21 | 1.46; 43 | 1.06; 799 |
+| Keys of 8 bytes | 1.09; 21 | 1.11; 18 | 1.12; 76 | 0.82; 797 |
+| The same, but placeholders start no word | 1.13; 19 | 1.11; 19 | 1.45; 55 | 0.82; 808 |
+| Keys of 6 bytes | 1.05; 25 | 0.97; 33 | 1.11; 83 | 0.92; 1,017 |
+| **Keys of 7 bytes, and an underscore ends a word** | 1.05; 29 | 0.98; 28 | 1.07; 82 | 0.83; 957 |
+
+That took the seal of `incident` lines from 617 to 583 ns for 0.25 B, and that of real logs from 376 to 357 ns for 1.2 B of an inserted line's 43. Templates of `json` take 6 ns longer, because they have few and long matches.
+
+Reading one row of an inserted granule now takes 37 µs instead of 41, and 100 rows 70 instead of 74.
+
+### All changes of a seal
+
+One run of `part_benchmark` for each input, with both builds on one processor. The changed functions had no profile guidance. Cells are ns a line, before and after.
+
+| Input | Decoding | Seal | First merge | Bytes of an inserted line | Of a merged line |
+|---|---|---|---|---|--:|
+| `incident` | 446, 424 | 646, 583 | 828, 818 | 72.9, 73.2 | 33.5 |
+| `container` | 371, 353 | 592, 505 | 573, 552 | 73.4, 71.1 | 24.8 |
+| `nested` | 2,581, 2,411 | 2,741, 2,762 | 8,833, 8,852 | 512, 513 | 239 |
+| `stack-trace` | 1,490, 1,322 | 3,282, 3,468 | 3,230, 2,996 | 399, 319 | 77.2 |
+| Real logs | 200, 196 | 379, 357 | 715, 713 | 42.7, 43.9 | 15.7 |
+
 ## Why an older node never meets it
 
 A node sends LZ4 until its cluster map has format version 5. From then on it has no connection with a node that lacks protocol version 5. A writer uses the codec in a part only with such a map, too, and no node of release 0.4.0 runs in that cluster.
 The decoder checks every length and distance, and a block must fill its output exactly, so a damaged one exposes no uninitialised byte.
+A rolling upgrade of three nodes in three sites from `c3b4b526`, under the recorder and 20,000 lines/s, lost, duplicated and failed nothing. The simulator has one release, so it cannot find a missing gate.
 
 ## The other changes
 
@@ -100,4 +131,6 @@ The profiles of decoding, sealing and merging are flat. By source line, nothing 
 | LZ4 on packed hex values, which finds nothing in generated lines | 10 | Real trace ids repeat within a granule. |
 | Rollups decode the field columns that the merge has just encoded | About 40 of their 173 | Not built. It needs a second source of columns beside `ColumnReader`. |
 | Second merges repack the first and the last granule of each busy service | 60 to 100, by calculation | [Cutting granules at the edges](cost-of-an-incident-line.md#the-second-merge-copies-granules) costs bytes, and granules for every query. |
-| Event markers | 5 in `add_marker`, once for each request, and one more field | |
+| An event marker is described anew for each request | 5 | Keeping markers across requests would make a row depend on the thread's earlier requests. |
+| Prefetches of the gather into the second-level cache, or twice as far ahead | 2 to 5 of 75 | It is bound by the memory's bandwidth for one core. |
+| First touches of huge pages while a node's heap grows, in a run of 70 s | 190 to 270 | A first merge holds 88 MB, of which no item is over 33. They end once the heap has grown. |

@@ -1,11 +1,10 @@
 #include "part/codec/row_compressor.h"
 
-#include <array>
 #include <bit>
 
 #include "part/codec/byte_stream.h"
 #include "part/codec/digit_packing.h"
-#include "part/codec/mask_expansion.h"
+#include "part/codec/match_finder.h"
 
 namespace wintrail::columnar {
 namespace {
@@ -14,20 +13,9 @@ constexpr size_t kWindowSize = TextWindow::kSize;
 constexpr size_t kMaxBlockBytes = 1 << 20;
 constexpr unsigned kSizeBits = 7;
 constexpr uint32_t kMaxSize = (1 << kSizeBits) - 1;
-constexpr unsigned kDistanceBits = 18;
-constexpr uint32_t kMaxDistance = (1 << kDistanceBits) - 1;
 // A multiple of the usual sizes of entries, and more than a window, so that no literal depends on its own window.
 constexpr size_t kTableStride = 80;
 constexpr uint64_t kTableFlag = uint64_t{1} << 63;
-
-// Matches are found by this many bytes. A shorter key finds more of them, but displaces the sources of long ones.
-constexpr size_t kKeySize = 11;
-constexpr unsigned kMaxHashBits = 14;
-constexpr uint32_t kMinMatchSize = 6;
-// The passes alternate on this much text, whose lists stay in the first-level cache.
-constexpr size_t kChunkBytes = 4096;
-// No comparison starts this near to the end of the text, so a window can be loaded at the end of each match.
-constexpr size_t kTailBytes = 2 * kWindowSize;
 
 struct BlockHeader {
   uint32_t sequence_count;
@@ -52,204 +40,57 @@ size_t count_windows(size_t byte_count) { return (byte_count + kWindowSize - 1) 
     TextWindow(source + offset).store_bytes(destination + offset);
 }
 
-// `carry` is the last bit of the previous mask, and is updated.
-[[gnu::always_inline]] inline uint64_t find_run_starts(uint64_t mask, uint64_t& carry) {
-  return mask & ~((mask << 1) | std::exchange(carry, mask >> 63));
-}
+struct RowRules {
+  static constexpr size_t kKeySize = 11;
+  static constexpr unsigned kDistanceBits = 32 - (2 * kSizeBits);
 
-class SequenceWriter {
- public:
-  // `sequences` and `literals` must have room for the worst case, and padding.
-  SequenceWriter(std::string_view text, char* sequences, char* literals)
-      : text_(text),
-        hash_bits_(std::clamp<unsigned>(std::bit_width(text.size() / 8), 8, kMaxHashBits)),
-        entries_(size_t{1} << hash_bits_, uint32_t{1} << 31),
-        sequence_end_(sequences),
-        literal_end_(literals) {}
-
-  WINTRAIL_KERNEL void write_sequences() {
-    const size_t search_end = (std::max(text_.size(), kTailBytes) - kTailBytes) / kWindowSize * kWindowSize;
-    for (size_t start = 0; start < search_end; start += kChunkBytes) {
-      const size_t anchor_count = find_anchors(start, std::min(start + kChunkBytes, search_end));
-      write_matches(select_matches(find_candidates(anchor_count)));
-    }
-    literal_end_ = std::ranges::copy(text_.substr(written_end_), literal_end_).out;
+  [[gnu::always_inline]] uint64_t find_anchors(const TextWindow& window) {
+    const uint64_t high_bytes = window.match_range(0x80, UINT8_MAX);
+    const uint64_t word_bytes = window.match_digits() | window.match_range('A', UINT8_MAX);
+    uint64_t hex_runs = window.match_hex_digits();
+    hex_runs &= hex_runs >> 1;
+    hex_runs &= hex_runs >> 2;
+    // Words of one byte and hex ids rarely start a match. The lengths in a record are beyond ASCII.
+    return (find_run_starts(word_bytes, word_carry) & ~(~word_bytes >> 1) & ~hex_runs) |
+           find_run_starts(high_bytes, high_carry);
   }
-
-  const char* get_sequence_end() const { return sequence_end_; }
-  char* get_literal_end() const { return literal_end_; }
-
- private:
-  struct Match {
-    uint32_t position;
-    uint32_t distance;
-  };
-
-  // Lists the positions at which matches are looked for. Returns their count.
-  [[gnu::always_inline]] size_t find_anchors(size_t start, size_t end) {
+  // A match would misalign the entries of a table for pack_literals.
+  [[gnu::always_inline]] static bool is_searched(const TextWindow& window) {
     constexpr int kMinTableZeroCount = 16;
-    uint16_t* output = anchors_.data();
-    chunk_start_ = start;
-    uint64_t word_carry = word_carry_;
-    uint64_t high_carry = high_carry_;
-    const char* const chunk = text_.data() + start;
-    for (size_t offset = 0; offset < end - start; offset += kWindowSize) {
-      __builtin_prefetch(chunk + offset + kChunkBytes);
-      const TextWindow window(chunk + offset);
-      const uint64_t high_bytes = window.match_range(0x80, UINT8_MAX);
-      const uint64_t word_bytes = window.match_digits() | window.match_range('A', UINT8_MAX);
-      uint64_t hex_runs = window.match_hex_digits();
-      hex_runs &= hex_runs >> 1;
-      hex_runs &= hex_runs >> 2;
-      // Words of one byte and hex ids rarely start a match.
-      uint64_t anchors = find_run_starts(word_bytes, word_carry) & ~(~word_bytes >> 1) & ~hex_runs;
-      // The lengths in a record are beyond ASCII. The range also divides scripts that have no spaces.
-      anchors |= find_run_starts(high_bytes, high_carry) | window.match_range(0x80, 0x83);
-      // A window without any may repeat one byte.
-      anchors |= static_cast<uint64_t>(anchors == 0);
-      // A match would misalign the entries of a table for pack_literals.
-      anchors &= std::popcount(window.match_byte(0)) < kMinTableZeroCount ? UINT64_MAX : 0;
-      output = list_bit_positions(anchors, offset, output);
-    }
-    word_carry_ = word_carry;
-    high_carry_ = high_carry;
-    return output - anchors_.data();
+    return std::popcount(window.match_byte(0)) < kMinTableZeroCount;
   }
 
-  // Lists the anchors whose key has probably occurred before, unless they continue the match of the previous anchor.
-  // Returns their count.
-  [[gnu::always_inline]] size_t find_candidates(size_t anchor_count) {
-    const char* const text = text_.data();
-    uint32_t* const entries = entries_.data();
-    const unsigned shift = 64 - hash_bits_;
-    const size_t chunk_start = chunk_start_;
-    uint32_t* distance = distances_.data() + 1;
-#pragma unroll 4
-    for (const uint16_t anchor : std::span(anchors_.data(), anchor_count)) {
-      const size_t position = chunk_start + anchor;
-      const uint64_t hash = (load_unaligned<uint64_t>(text + position) +
-                             (load_unaligned<uint64_t>(text + position + kKeySize - sizeof(uint64_t)) * 9)) *
-                            0x9e3779b97f4a7c15;
-      // Other bits of the hash are added above the position, so the difference is small only if they are equal.
-      const uint32_t entry = position + (static_cast<uint32_t>(hash) & ~kMaxDistance);
-      *distance++ = entry - std::exchange(entries[hash >> shift], entry);
-    }
-    distances_[0] = 0;
-    std::fill_n(distance, kWindowSize - 1, 0);
-    uint16_t* output = candidates_.data();
-    for (size_t first = 0; first < anchor_count; first += kWindowSize) {
-      using Distances = uint32_t __attribute__((ext_vector_type(kWindowSize)));
-      using Bits = bool __attribute__((ext_vector_type(kWindowSize)));
-      Distances previous;
-      Distances current;
-      std::memcpy(&previous, &distances_[first], sizeof previous);
-      std::memcpy(&current, &distances_[first + 1], sizeof current);
-      const auto bits = __builtin_convertvector((current - 1 < kMaxDistance) & (current != previous), Bits);
-      output = list_bit_positions(__builtin_bit_cast(uint64_t, bits), first, output);
-    }
-    return output - candidates_.data();
-  }
-
-  // Keeps the candidates that extend the matched text, and sets match_ends_. Returns their count.
-  [[gnu::always_inline]] size_t select_matches(size_t candidate_count) {
-    const char* const text = text_.data();
-    const size_t chunk_start = chunk_start_;
-    size_t count = 0;
-    uint32_t end = written_end_;
-    for (const uint16_t anchor_index : std::span(candidates_.data(), candidate_count)) {
-      uint32_t position = chunk_start + anchors_[anchor_index];
-      uint32_t distance = distances_[anchor_index + 1];
-      // The 8 bytes before the source are compared too.
-      if (distance + sizeof(uint64_t) > position) [[unlikely]] {
-        continue;
-      }
-      const uint32_t size = count_equal_bytes(text + position, distance);
-      uint32_t match_end = position + std::min(size, distance);
-      if (size == kWindowSize) [[unlikely]] {
-        match_end = find_long_match_end(position, distance, end);
-        // Periodic text also repeats at a multiple of the distance, which a window of the decoder must not overlap.
-        for (const uint32_t period = distance; distance < kWindowSize; distance += period) position += period;
-      }
-      matches_[count] = {position, distance};
-      match_ends_[count] = match_end;
-      const bool is_kept = match_end >= std::max(position, end) + kMinMatchSize;
-      count += static_cast<size_t>(is_kept);
-      end = __builtin_unpredictable(is_kept) ? match_end : end;
-    }
-    return count;
-  }
-
-  [[gnu::always_inline]] static uint32_t count_equal_bytes(const char* text, uint32_t distance) {
-    return std::countr_one(TextWindow(text).match_window(TextWindow(text - distance)));
-  }
-
-  // The time stays linear, because a match is followed to its end only if that makes it one of those that are kept.
-  [[gnu::always_inline]] uint32_t find_long_match_end(uint32_t position, uint32_t distance,
-                                                      uint32_t matched_end) const {
-    constexpr uint32_t kMaxOverlap = 4 * kWindowSize;
-    uint32_t end = position + kWindowSize;
-    while (end + kTailBytes <= text_.size() && position + kMaxOverlap >= matched_end) {
-      const uint32_t count = count_equal_bytes(&text_[end], distance);
-      end += count;
-      if (count < kWindowSize) break;
-    }
-    return end;
-  }
-
-  [[gnu::always_inline]] void write_matches(size_t match_count) {
-    const char* const text = text_.data();
-    char* sequences = sequence_end_;
-    char* literals = literal_end_;
-    uint32_t end = written_end_;
-    const auto write_sequence = [&](uint32_t literal_count, uint32_t size, uint32_t distance) {
-      store_unaligned<uint32_t>(sequences, literal_count + (size << kSizeBits) + (distance << (2 * kSizeBits)));
-      sequences += sizeof(uint32_t);
-    };
-    for (size_t index = 0; index < match_count; ++index) {
-      const auto [position, distance] = matches_[index];
-      const uint32_t match_end = match_ends_[index];
-      // The match may start up to 8 bytes before its anchor.
-      const char* const previous = text + position - sizeof(uint64_t);
-      const uint32_t equal_count =
-          std::countl_zero(load_unaligned<uint64_t>(previous) ^ load_unaligned<uint64_t>(previous - distance)) / 8;
-      const uint32_t min_start = __builtin_unpredictable(distance < kWindowSize) ? match_end - distance : 0;
-      const uint32_t start = std::max({position - equal_count, min_start, end});
-      uint32_t literal_count = start - end;
-      uint32_t size = match_end - start;
-      copy_windows(literals, text + end, literal_count);
-      literals += literal_count;
-      if ((literal_count | size) > kMaxSize) [[unlikely]] {
-        for (; literal_count > kMaxSize; literal_count -= kMaxSize) write_sequence(kMaxSize, 0, 0);
-        for (; size > kMaxSize; size -= kMaxSize) write_sequence(std::exchange(literal_count, 0), kMaxSize, distance);
-      }
-      write_sequence(literal_count, size, distance);
-      end = match_end;
-    }
-    sequence_end_ = sequences;
-    literal_end_ = literals;
-    written_end_ = end;
-  }
-
-  std::string_view text_;
-  unsigned hash_bits_;
-  Buffer<uint32_t> entries_;
-  char* sequence_end_;
-  char* literal_end_;
-  // The sequences so far describe the text before this.
-  uint32_t written_end_ = 0;
-  uint64_t word_carry_ = 0;
-  uint64_t high_carry_ = 0;
-
-  // Of the current chunk.
-  static constexpr size_t kMaxAnchorCount = kChunkBytes + kWindowSize;
-  size_t chunk_start_ = 0;
-  std::array<uint16_t, kMaxAnchorCount> anchors_;
-  // The first stands for an anchor before the chunk.
-  std::array<uint32_t, kMaxAnchorCount> distances_;
-  std::array<uint16_t, kMaxAnchorCount> candidates_;  // Indexes of anchors_.
-  std::array<Match, kMaxAnchorCount> matches_;
-  std::array<uint32_t, kMaxAnchorCount> match_ends_;
+  uint64_t word_carry = 0;
+  uint64_t high_carry = 0;
 };
+
+// Both outputs must have room for the worst case, and padding. Returns a header with their counts.
+WINTRAIL_KERNEL BlockHeader write_sequences(std::string_view text, char* sequences, char* literals) {
+  char* sequence_end = sequences;
+  char* literal_end = literals;
+  const auto write_sequence = [&](uint32_t literal_count, uint32_t size, uint32_t distance) {
+    store_unaligned<uint32_t>(sequence_end, literal_count + (size << kSizeBits) + (distance << (2 * kSizeBits)));
+    sequence_end += sizeof(uint32_t);
+  };
+  // The last bytes serve as the padding of the others.
+  MatchFinder<RowRules> finder(text.substr(0, std::max(text.size(), kPaddingBytes) - kPaddingBytes));
+  const size_t end = finder.visit_matches([&](std::string_view skipped, uint32_t size, uint32_t distance)
+                                              __attribute__((always_inline)) {
+                                                uint32_t literal_count = skipped.size();
+                                                copy_windows(literal_end, skipped.begin(), literal_count);
+                                                literal_end += literal_count;
+                                                if ((literal_count | size) > kMaxSize) [[unlikely]] {
+                                                  for (; literal_count > kMaxSize; literal_count -= kMaxSize)
+                                                    write_sequence(kMaxSize, 0, 0);
+                                                  for (; size > kMaxSize; size -= kMaxSize)
+                                                    write_sequence(std::exchange(literal_count, 0), kMaxSize, distance);
+                                                }
+                                                write_sequence(literal_count, size, distance);
+                                              });
+  literal_end = std::ranges::copy(text.substr(end), literal_end).out;
+  return {static_cast<uint32_t>((sequence_end - sequences) / sizeof(uint32_t)),
+          static_cast<uint32_t>(literal_end - literals), 0, 0};
+}
 
 // Writes the masks, the kept bytes and the digits, and sets their counts. kTableStride zeros must precede `literals`.
 // Returns the end of the output.
@@ -344,12 +185,8 @@ void compress_block(std::string_view text, ByteBuffer& output) {
   char* const sequences = start + sizeof(BlockHeader);
   ByteBuffer buffer;
   char* const literals = allocate_literals(buffer, text.size());
-  SequenceWriter writer(text, sequences, literals);
-  run_kernel<&SequenceWriter::write_sequences>(&writer);
-  const size_t sequence_bytes = writer.get_sequence_end() - sequences;
-  BlockHeader header{static_cast<uint32_t>(sequence_bytes / sizeof(uint32_t)),
-                     static_cast<uint32_t>(writer.get_literal_end() - literals), 0, 0};
-  output.set_end(run_kernel<pack_literals>(literals, header, sequences + sequence_bytes));
+  BlockHeader header = run_kernel<write_sequences>(text, sequences, literals);
+  output.set_end(run_kernel<pack_literals>(literals, header, sequences + (header.sequence_count * sizeof(uint32_t))));
   store_unaligned(start, header);
 }
 

@@ -1,8 +1,7 @@
 // A dictionary coder for rows of log lines, which takes a fraction of LZ4's time for about the same size.
 //
-// LZ4 spends its time on mispredicted branches, and on hashing each byte of ids that never repeat. Here each pass is a
-// loop without a data-dependent branch, matches start only near words, and packing the literals recovers the bytes that
-// this loses. See journal/row-compression.md.
+// Its MatchFinder leaves more literals than LZ4 does, and packing them recovers those bytes. Sequences have a fixed
+// size, so the decoder has no data-dependent branch either. See journal/row-compression.md.
 //
 //   block     BlockHeader, sequences (4 bytes each), masks (8 bytes each), kept bytes, packed hex digits
 //   sequence  the number of literals (7 bits), the size of the match after them (7 bits), its distance (18 bits)

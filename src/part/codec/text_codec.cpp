@@ -186,12 +186,11 @@ void write_compressed(ByteBuffer& output, std::string_view bytes, Effort effort)
 }
 
 void write_compressed_words(ByteBuffer& output, std::string_view text, Effort effort) {
-  // Each lane of compress_words learns the words anew, and its list of matches can be larger than the text.
-  constexpr size_t kMinTextBytes = 128 << 10;
-  constexpr size_t kMaxWordTextBytes = 4 << 20;
-  // Short texts of words have few of the long matches that compress_rows needs.
-  if (effort == Effort::kLowest && text.size() < kMinTextBytes) effort = Effort::kLow;
-  if (effort == Effort::kLow && text.size() >= kMinTextBytes && text.size() <= kMaxWordTextBytes) {
+  constexpr size_t kMinTextBytes = 2048;
+  // Shorter texts of words have few of the long matches that compress_rows needs.
+  constexpr size_t kMinRowCodecTextBytes = 128 << 10;
+  if (effort == Effort::kLowest && text.size() < kMinRowCodecTextBytes) effort = Effort::kLow;
+  if (effort == Effort::kLow && text.size() >= kMinTextBytes && text.size() <= kMaxTextBytes) {
     ByteBuffer compressed;
     compress_words(text, compressed);
     if (compressed.size() <= text.size() / 2) {

@@ -1,8 +1,7 @@
-// Writes the LZ4 block format, for long texts of words such as the lines of stack traces.
+// Writes the LZ4 block format, for texts of words such as templates and the lines of stack traces.
 //
-// It looks for matches only at the starts of words, and at four places of the text in turn, without branches. On such
-// text it is a third faster than the library, and so is decompression; on others it compresses worse. See
-// journal/part-encoding.md.
+// On such text its MatchFinder takes about 60% of the library's time, and decompression is faster too; on others it
+// compresses worse. See journal/row-compression.md.
 #pragma once
 
 #include <cstddef>
@@ -12,7 +11,7 @@
 
 namespace wintrail::columnar {
 
-// Sets `output` to the compressed form of padded `text`, which has less than 4 GiB.
+// Sets `output` to the compressed form of padded `text`, which has less than 2 GiB.
 void compress_words(std::string_view text, ByteBuffer& output);
 
 }  // namespace wintrail::columnar

@@ -95,7 +95,9 @@ void MessageEncoder::write_templates(ByteBuffer& output, std::span<const uint32_
     return base_effort == Effort::kHigh && has_many_lines ? Effort::kHighest : base_effort;
   };
   write_lengths(output, stored, template_effort);
-  write_compressed(output, stored.bytes.get_view(), select_text_effort(template_effort));
+  // A merge must repeat the bytes that an earlier release logged.
+  const auto write_template_text = effort == Effort::kLow ? write_compressed_words : write_compressed;
+  write_template_text(output, stored.bytes.get_view(), select_text_effort(template_effort));
   lines_.write_dictionary(output, effort, select_text_effort(line_effort));
   if (!has_table_) write_dictionary_indexes(output, templates_.get_indexes(), run_sizes, effort);
   lines_.write_indexes(output, templates_.size());

@@ -5,8 +5,11 @@
 #include <lz4.h>
 #include <sys/mman.h>
 
+#include <set>
+
 #include "common/result.h"
 #include "part/codec/simd.h"
+#include "part/codec/word_compressor.h"
 #include "part/part.h"
 #include "part/reader.h"
 #include "part/row_batch.h"
@@ -96,6 +99,29 @@ TEST(RowCompressor, RestoresUnpaddedTextAndWritesTheSameBytesWithEveryInstructio
       ASSERT_TRUE(compress_text(text) == expected) << "iteration " << iteration;
       ASSERT_TRUE(*decompress_text(expected, size) == text) << "iteration " << iteration;
     }
+  }
+}
+
+TEST(WordCompressor, WritesValidBlocksThatDependOnNeitherThePaddingNorTheInstructionSet) {
+  const InstructionSet best = selected_instruction_set;
+  const absl::Cleanup restore_instruction_set = [best] { selected_instruction_set = best; };
+  SeededRandom random(6);
+  GuardedBuffer buffer;
+  for (int iteration = 0; iteration < 3000; ++iteration) {
+    const size_t size = iteration % 1000 == 0 ? 300'000 : random.draw_index(random.draw_element<size_t>({300, 9000}));
+    std::string padded = draw_mixed_text(random, size + kPaddingBytes);
+    std::set<std::string> results;
+    for (const InstructionSet set : {InstructionSet::kBaseline, InstructionSet::kAvx2, InstructionSet::kAvx512}) {
+      selected_instruction_set = std::min(set, best);
+      ByteBuffer compressed;
+      compress_words(buffer.store_text(padded).substr(0, size), compressed);
+      results.emplace(compressed.get_view());
+      padded.replace(size, kPaddingBytes, draw_bytes(random, kPaddingBytes, random.draw_bool(0.5) ? "" : "x"));
+    }
+    ASSERT_EQ(results.size(), 1) << "iteration " << iteration;
+    std::string decoded(size, 0);
+    ASSERT_EQ(LZ4_decompress_safe(results.begin()->data(), decoded.data(), results.begin()->size(), size), size);
+    ASSERT_TRUE(padded.starts_with(decoded)) << "iteration " << iteration;
   }
 }
 
