@@ -94,13 +94,15 @@ WINTRAIL_KERNEL void fold_bytes(std::string_view text, char* __restrict folded) 
   }
 }
 
-// Compares only where the first and the last byte both match.
+// Compares only where the first, the middle and the last byte match.
 WINTRAIL_KERNEL size_t scan_for_substring(std::string_view text, std::string_view substring, size_t offset) {
   // Repetitive text defeats the filter; memmem then keeps the time linear.
   size_t remaining_comparisons = 256;
   for (; offset + substring.size() <= text.size(); offset += TextWindow::kSize) {
     uint64_t candidates = TextWindow(&text[offset]).match_byte(substring.front()) &
                           TextWindow(&text[offset + substring.size() - 1]).match_byte(substring.back());
+    if (candidates == 0) continue;
+    candidates &= TextWindow(&text[offset + (substring.size() / 2)]).match_byte(substring[substring.size() / 2]);
     for (; candidates != 0; candidates &= candidates - 1) {
       const size_t start = offset + std::countr_zero(candidates);
       if (start + substring.size() > text.size()) return std::string_view::npos;

@@ -67,24 +67,42 @@ SubstringRequirements analyze_substring(std::string_view substring) {
   return requirements;
 }
 
-// Returns the part of a template's `text` that has every occurrence of `substring` for any values of the variables,
-// which is empty if there can be none. `substring` has no placeholder byte. `literal` is from
+// Returns the bytes of `window` that can stand for `byte`.
+[[gnu::always_inline]] inline uint64_t match_possible_bytes(const TextWindow& window, char byte) {
+  return window.match_byte(byte) | (is_hex_digit(byte) ? window.match_byte(kHexPlaceholder) : 0) |
+         (is_digit(byte) ? window.match_byte(kNumberPlaceholder) : 0);
+}
+
+// Returns the part of a template's padded `text` that has every occurrence of `substring` for any values of the
+// variables, which is empty if there can be none. `substring` has no placeholder byte. `literal` is from
 // analyze_substring(substring), and is not empty.
-TextRange find_possible_range(std::string_view text, std::string_view substring, std::string_view literal) {
+WINTRAIL_KERNEL TextRange find_possible_range(std::string_view text, std::string_view substring,
+                                              std::string_view literal) {
   const size_t literal_start = literal.data() - substring.data();
   const std::string_view before = substring.substr(0, literal_start);
   const std::string_view after = substring.substr(literal_start + literal.size());
   TextRange range{static_cast<uint32_t>(text.size()), 0};
   // Repetitive text would make the comparisons quadratic, so only the first occurrences are ruled out.
   size_t remaining_occurrences = 16;
-  for (size_t start = text.find(literal); start != std::string_view::npos; start = text.find(literal, start + 1)) {
-    if (remaining_occurrences-- == 0) return {0, static_cast<uint32_t>(text.size())};
-    const auto leading_size = measure_overlap(std::views::reverse(text.substr(0, start)), std::views::reverse(before));
-    const auto trailing_size =
-        leading_size ? measure_overlap(text.substr(start + literal.size()), after) : std::nullopt;
-    if (!trailing_size) continue;
-    range = {std::min<uint32_t>(range.start, start - *leading_size),
-             std::max<uint32_t>(range.end, start + literal.size() + *trailing_size)};
+  const size_t end = text.size() - std::min(text.size(), literal.size() + (after.empty() ? 0 : 1) - 1);
+  for (size_t offset = before.empty() ? 0 : 1; offset < end; offset += TextWindow::kSize) {
+    // The literal of an address is one dot, so the bytes beside it rule out most.
+    uint64_t starts = TextWindow(&text[offset]).match_byte(literal.front()) & make_low_mask(end - offset) &
+                      TextWindow(&text[offset + literal.size() - 1]).match_byte(literal.back());
+    if (!before.empty()) starts &= match_possible_bytes(TextWindow(&text[offset - 1]), before.back());
+    if (!after.empty()) starts &= match_possible_bytes(TextWindow(&text[offset + literal.size()]), after.front());
+    for (; starts != 0; starts &= starts - 1) {
+      const size_t start = offset + std::countr_zero(starts);
+      if (literal.size() > 2 && text.substr(start, literal.size()) != literal) continue;
+      if (remaining_occurrences-- == 0) return {0, static_cast<uint32_t>(text.size())};
+      const auto trailing_size = measure_overlap(text.substr(start + literal.size()), after);
+      if (!trailing_size) continue;
+      const auto leading_size =
+          measure_overlap(std::views::reverse(text.substr(0, start)), std::views::reverse(before));
+      if (!leading_size) continue;
+      range = {std::min<uint32_t>(range.start, start - *leading_size),
+               std::max<uint32_t>(range.end, start + literal.size() + *trailing_size)};
+    }
   }
   return {std::min(range.start, range.end), range.end};
 }
@@ -120,7 +138,7 @@ Buffer<TemplateMatch> match_templates(const StringList& templates, std::string_v
       return;
     }
     const TextRange range = !has_placeholder && message_template.has_variables()
-                                ? find_possible_range(get_text(index), substring, requirements.literal)
+                                ? run_kernel<find_possible_range>(get_text(index), substring, requirements.literal)
                                 : TextRange();
     if ((has_placeholder || range.size() > 0) &&
         (requirements.hex_run.empty() || (may_be_in_hex_value && message_template.get_hex_count() > 0) ||
