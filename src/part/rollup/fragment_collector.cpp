@@ -1,16 +1,12 @@
 #include "part/rollup/fragment_collector.h"
 
 #include "part/codec/radix_sort.h"
+#include "part/rollup/line_words.h"
 
 namespace wintrail::columnar {
 namespace {
 
 constexpr uint32_t kMaxFragmentCount = kOrdinalMask;
-
-[[gnu::always_inline]] inline uint64_t match_letters(const TextWindow& window) {
-  return window.match_range('a', 'z') | window.match_range('A', 'Z') | window.match_range(0x80, kHexPlaceholder - 1) |
-         window.match_byte(0xff);
-}
 
 // Returns false if padded `text` has too many fragments.
 WINTRAIL_KERNEL bool add_fragments(std::string_view text, StringDictionary& dictionary, Buffer<uint32_t>& entries) {
@@ -61,18 +57,8 @@ WINTRAIL_KERNEL uint32_t FragmentCollector::intern_word(std::string_view word) {
 
 // `text` must be padded.
 WINTRAIL_KERNEL void FragmentCollector::add_line_words(std::string_view text) {
-  size_t start = 0;
-  uint64_t is_in_word = 0;
-  for (size_t offset = 0; offset < text.size(); offset += TextWindow::kSize) {
-    const uint64_t letters = match_letters(TextWindow(&text[offset])) & make_low_mask(text.size() - offset);
-    for (uint64_t edges = letters ^ ((letters << 1) | is_in_word); edges != 0; edges &= edges - 1) {
-      const size_t edge = offset + std::countr_zero(edges);
-      if (is_in_word != 0) entries_.push_back(intern_word(text.substr(start, edge - start)));
-      start = edge;
-      is_in_word ^= 1;
-    }
-  }
-  if (is_in_word != 0) entries_.push_back(intern_word(text.substr(start)));
+  visit_words(text,
+              [this](std::string_view word) __attribute__((always_inline)) { entries_.push_back(intern_word(word)); });
 }
 
 void FragmentCollector::add_run(const ServiceRun& run, std::span<const uint32_t> row_cells) {

@@ -19,6 +19,12 @@ constexpr size_t kMaxServicePostingCount = 1 << 20;
 constexpr std::string_view kTrailer = "\1\1";
 static_assert(kTrailer.size() == MessageTemplate::kTrailerBytes);
 
+}  // namespace
+
+bool is_fragment_letter(uint8_t byte) {
+  return static_cast<uint8_t>((byte | 0x20) - 'a') <= 25 || (byte >= 0x80 && !is_placeholder(byte));
+}
+
 std::string_view find_longest_word(std::string_view text) {
   std::string_view longest;
   for (const char* start = text.begin(); start != text.end();) {
@@ -27,12 +33,6 @@ std::string_view find_longest_word(std::string_view text) {
     start = std::find_if(end, text.end(), is_fragment_letter);
   }
   return longest;
-}
-
-}  // namespace
-
-bool is_fragment_letter(uint8_t byte) {
-  return static_cast<uint8_t>((byte | 0x20) - 'a') <= 25 || (byte >= 0x80 && !is_placeholder(byte));
 }
 
 bool can_fragments_match(std::string_view substring) {

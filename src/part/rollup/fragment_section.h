@@ -20,6 +20,8 @@ inline constexpr uint32_t kOrdinalMask = (1 << kOrdinalBits) - 1;
 inline constexpr uint32_t kLineWordTag = UINT32_MAX;
 
 bool is_fragment_letter(uint8_t byte);
+// Returns the longest run of such bytes.
+std::string_view find_longest_word(std::string_view text);
 // False if `substring` has no letter that is sure to be outside the variables.
 bool can_fragments_match(std::string_view substring);
 

@@ -28,6 +28,7 @@ class DecodedCache {
     kEntryRowCounts,
     kRecordTraits,
     kMessageFormats,
+    kLineWords,
     kAcceptedTimestamps,
     kRollupCells,
   };

@@ -460,8 +460,9 @@ GranuleScanner::FoundRows GranuleScanner::find_substring_rows(const MessagePredi
   for (const RequiredLiteral& substring : predicate.get_substrings()) {
     slice_.context.check_cancellation();
     RowList& rows = substring.is_sufficient ? found.certain : found.possible;
-    add_rows(rows, reader.find_message_rows(substring.text, span.first, span.end, substring.ignores_case,
-                                            is_hinted(hints_.filters_absent_from_lines)));
+    add_rows(rows, reader.find_message_rows(
+                       substring.text, span.first, span.end, substring.ignores_case,
+                       is_hinted(hints_.filters_absent_from_lines) || !granule_.may_lines_contain(substring)));
     if (predicate.searches_fields()) add_rows(rows, reader.find_field_rows(substring.text, substring.ignores_case));
     slice_.add_cost(kSearchRowCostNs * span.size());
   }

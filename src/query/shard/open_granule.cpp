@@ -1,6 +1,8 @@
 #include "query/shard/open_granule.h"
 
+#include "part/rollup/line_words.h"
 #include "part/service_alias.h"
+#include "part/template_reader.h"
 #include "query/shard/cached_columns.h"
 
 namespace wintrail {
@@ -176,6 +178,21 @@ std::optional<NumberColumn> OpenGranule::read_number_column(const ColumnKey& key
     number_key_ = id;
   }
   return number_column_;
+}
+
+bool OpenGranule::may_lines_contain(const RequiredLiteral& substring) {
+  if (!is_unmerged(part_->logged) || !columnar::can_fragments_match(substring.text)) return true;
+  DecodedCache& cache = part_->reader->decoded;
+  const DecodedCache::Key key{DecodedCache::Kind::kLineWords, get_index().index, 0, 0};
+  const auto* words = cache.find_value<columnar::LineWords>(key);
+  if (words == nullptr) {
+    if (!cache.has_room()) return true;
+    const std::string_view lines = TemplateReader(get_reader()).read_line_dictionary().bytes.get_view();
+    slice_.add_cost(lines.size());
+    auto built = std::make_shared<columnar::LineWords>(lines);
+    words = cache.insert_value(key, built, built->estimate_memory_bytes());
+  }
+  return words->may_contain(substring.text, substring.ignores_case);
 }
 
 bool OpenGranule::has_row_with_id_after_escape() {

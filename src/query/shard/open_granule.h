@@ -133,6 +133,9 @@ class OpenGranule {
   // These two are valid until the next call of either.
   std::string_view read_message(uint32_t row);
   Row read_row(uint32_t row);
+  // False only if the further lines of the messages lack `substring`. It keeps the words of an unmerged part's lines,
+  // which has no rollup to tell that.
+  bool may_lines_contain(const RequiredLiteral& substring);
   // Searches all rows once. The result stays with the granule's cached index page.
   bool has_row_with_id_after_escape();
   // Restarts the WorkGuard's limits, which apply to each value of a column as to a line.
