@@ -11,7 +11,8 @@
 namespace wintrail {
 namespace {
 
-// A search that has read this many granules without a match consults rollups. One costs more than most searches do.
+// A search of all services that has read this many granules without a match consults rollups. Those cost more than
+// most searches do.
 constexpr uint64_t kMinFailedGranuleCount = 8;
 constexpr size_t kMaxGroupGranuleCount = 32;
 // The reads of so many parts from the disk overlap.
@@ -272,13 +273,13 @@ bool LineSearch::run_step(GranuleScanner& scanner, RollupPruner& pruner) {
       expand_segment(candidate, time_range, scanner);
       break;
     case Candidate::Kind::kGroup:
-      if (!is_ruled_out(candidate, candidate.group, scanner, pruner)) expand_group(std::move(candidate));
+      if (!prune_candidate(candidate, scanner, pruner)) expand_group(std::move(candidate));
       break;
     case Candidate::Kind::kTiedGroup:
       expand_tied_group(std::move(candidate), scanner);
       break;
     case Candidate::Kind::kGranule:
-      if (is_ruled_out(candidate, {&candidate.granule.match, 1}, scanner, pruner)) break;
+      if (prune_candidate(candidate, scanner, pruner)) break;
       search_granule(std::move(candidate), time_range, worst, scanner);
   }
   return true;
@@ -317,10 +318,21 @@ void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range
   }
 }
 
-bool LineSearch::is_ruled_out(Candidate& candidate, std::span<const GranuleMatch> group, GranuleScanner& scanner,
-                              RollupPruner& pruner) const {
-  return failed_granule_count_ >= kMinFailedGranuleCount &&
-         pruner.is_ruled_out(scanner, *candidate.granule.part, group, candidate.hints);
+bool LineSearch::prune_candidate(Candidate& candidate, GranuleScanner& scanner, RollupPruner& pruner) {
+  if (candidate.is_pruned || (!scanner.get_plan().services && failed_granule_count_ < kMinFailedGranuleCount))
+    return false;
+  const bool is_group = candidate.kind == Candidate::Kind::kGroup;
+  const std::optional<TimeRange> times = pruner.find_possible_times(
+      scanner, *candidate.granule.part, is_group ? std::span(candidate.group) : std::span(&candidate.granule.match, 1),
+      candidate.scope.time_range, candidate.hints);
+  if (!times) return true;
+  const int64_t best_time = orient_value(scan_.is_forward ? times->min_ns : times->max_ns);
+  if (best_time <= candidate.best_rank.time) return false;
+  candidate.best_rank = {best_time, 0, 0};
+  candidate.is_pruned = true;
+  const std::scoped_lock lock(mutex_);
+  push_candidate(std::move(candidate));
+  return true;
 }
 
 void LineSearch::expand_group(Candidate candidate) {

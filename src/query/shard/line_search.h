@@ -81,6 +81,7 @@ class LineSearch {
     RowRange remaining_rows = kAllRows;
     uint32_t segment_index = 0;
     SearchHints hints;
+    bool is_pruned = false;  // prune_candidate has postponed it.
   };
 
   // Most parts lack an id, and ruling them out costs less than a candidate for each of their segments.
@@ -129,9 +130,8 @@ class LineSearch {
 
   void check_parts(RowRange indexes, GranuleScanner& scanner);
   void expand_segment(const Candidate& candidate, TimeRange time_range, GranuleScanner& scanner);
-  // Otherwise it may set the candidate's hints.
-  bool is_ruled_out(Candidate& candidate, std::span<const GranuleMatch> group, GranuleScanner& scanner,
-                    RollupPruner& pruner) const;
+  // Returns true if it has dropped `candidate`, or pushed it with a later rank. Otherwise it may set its hints.
+  bool prune_candidate(Candidate& candidate, GranuleScanner& scanner, RollupPruner& pruner);
   void expand_group(Candidate candidate);
   void expand_tied_group(Candidate candidate, GranuleScanner& scanner);
   void search_granule(Candidate candidate, TimeRange time_range, const Rank& worst, GranuleScanner& scanner);

@@ -1,4 +1,5 @@
-// Rules out granules for a log query, by the fragments of rollups. One serves all the slices of a job. Thread-safe.
+// Rules out granules, or some of their minutes, for a log query, by the rollups. One serves all the slices of a job.
+// Thread-safe.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,10 +15,12 @@ class RollupPruner {
  public:
   explicit RollupPruner(std::span<const MessagePredicate> filters) : search_(filters) {}
 
-  // True if no row of `group` passes the line filters and the level filters. Otherwise it may set `hints`. A query that
-  // names its services reads a rollup only if FragmentSearch prefers it to the granules of that rollup.
-  bool is_ruled_out(GranuleScanner& scanner, const ScannedPart& part, std::span<const GranuleMatch> group,
-                    SearchHints& hints);
+  // Returns the part of `time_range` in which rows of `group` may pass the line filters and the level filters, or
+  // nothing if none does. It may set `hints`. A query that names its services reads a rollup only if that is cheaper
+  // than the granules of that rollup.
+  std::optional<TimeRange> find_possible_times(GranuleScanner& scanner, const ScannedPart& part,
+                                               std::span<const GranuleMatch> group, TimeRange time_range,
+                                               SearchHints& hints);
 
  private:
   struct PossibleCell {
@@ -26,6 +29,10 @@ class RollupPruner {
   };
   // The cells of a rollup in which a row may pass the line filters.
   struct PossibleCells {
+    // Unless `scanner` is null, it applies its level filters.
+    std::optional<TimeRange> find_times(const ServiceRun& run, TimeRange time_range,
+                                        const GranuleScanner* scanner) const;
+
     std::vector<std::string> levels;  // By class.
     // Only of services that have some. One that the rollup knows nothing about has an empty list.
     absl::flat_hash_map<std::string, std::vector<PossibleCell>> cells;
@@ -38,6 +45,7 @@ class RollupPruner {
     std::shared_ptr<const PossibleCells> possible;
   };
 
+  bool uses_fragments(const columnar::RollupEntry& entry) const;
   // With `service_key`, the results of these two are only for that service.
   std::shared_ptr<const PossibleCells> load_cells(GranuleScanner& scanner, const ScannedPart& part,
                                                   const columnar::RollupEntry& entry,
