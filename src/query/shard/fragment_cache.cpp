@@ -164,7 +164,7 @@ bool FragmentCache::add_scan_cost(PartId part, const RollupEntry& entry, uint64_
     cost = std::make_shared<const ScanCost>();
     cache_.insert_value(key, cost, sizeof(ScanCost));
   }
-  if ((cost->total_ns += cost_ns) < max_cost_ns) return false;
+  if (cost->total_ns.fetch_add(cost_ns) + cost_ns < max_cost_ns) return false;
   cost->total_ns = 0;
   return true;
 }
