@@ -127,3 +127,35 @@ about as much as the merge. Each saving of CPU time would have made such purges 
 jemalloc trims a thread's cache after every 64 KiB that the thread allocates, so each large buffer evicted small objects. With
 `tcache_gc_incr_bytes` at 16 MiB, the allocator's time fell from 100 to 85 ns a line, in one run side by side. A larger `tcache_max` and more
 slots gained nothing further, and took more memory.
+
+## No huge pages by default
+
+The tail of the newest-N query led back here. A profile showed threads in `do_huge_pmd_anonymous_page` for 30 to 40 ms at a time. These virtual machines report
+free blocks of 2 MiB to their host, which must supply the memory again at the next write. In a loop that touched 200 new huge pages, the median one took 24 ms, and
+0.25 ms when the guest had just freed it. The fault runs on whichever thread writes first, so it stops event loops. Small pages mostly come from fragments that the host still backs.
+
+Three nodes with TLS took `incident` lines and queries on three cores that builds also used. The first pair ran one after the other, and the others at the same time.
+Each cell is `thp:always`; the kernel's default, which here is no huge pages.
+
+| Lines/s; queries/s; seconds | CPU-seconds in page faults | Of those, on the event loops | Other CPU-seconds | Thousand lines per CPU-second | Newest-N p99, ms |
+|---|--:|--:|--:|--:|--:|
+| 200,000; 100; 35 | 29; 0.8 | 12; 0.3 | | 96; 164 | 2,249; 286 |
+| 100,000; 50; 45 | 10; 0.6 | 2.9; 0.1 | | 97; 131 | 10,011; 4,121 |
+| The same | 17; 0.6 | 5.8; 0.2 | | 85; 123 | 10,009; 1,929 |
+| 60,000; 25; 50 | 15; 0.3 | 3.3; 0.06 | 17.2; 18.0 | 81; 141 | 2,785; 154 |
+| The same | 9.9; 0.3 | 2.5; 0.07 | 16.8; 16.9 | 108; 149 | 800; 122 |
+
+The cores were overloaded, so the latencies only rank the two. A stall also lets requests pile up, which takes more new memory. In the first three rows the run with huge pages fell behind,
+so its other CPU time is not comparable.
+
+**These short runs are the worst case for huge pages,** because the nodes grow throughout. A node that has stopped growing, or whose host keeps its memory, loses the 3 to 5% that were
+measured above; `MALLOC_CONF=thp:always` brings them back. Where the guest has no free fragments, a small page costs the host as much for each byte, but in steps of 50 µs.
+Neither the main job on one host nor a full hour was run with both settings.
+
+| Option | Verdict |
+|---|---|
+| **Leave huge pages to the kernel's default** | **Chosen.** A latency limit must not depend on when a node grows. |
+| Write to spare huge pages ahead of need, on a thread of low priority | Not built. It would keep the CPU cost, and jemalloc does not tell which extent it will use next. |
+| Time a first write, and turn huge pages off if it is slow | Not built. A recycled page passes that test. |
+
+`wintrail-bench` still asks for huge pages for its growing ledger, so its own faults are part of the latencies that it reports.
