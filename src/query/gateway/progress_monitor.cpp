@@ -46,9 +46,10 @@ void ProgressMonitor::Watch::apply_progress(const RequestProgress& progress, Tim
     progress_time_ = now;
   }
   const bool is_early = !std::exchange(has_progress_reply_, true) && early_probe_;
+  // After a pause, the replica has read the request together with the probe. It also hedges its own freshness probe.
   if (is_early && !progress.is_scanning) {
     probe_time_ += hedge_delay_ - early_probe_->delay;
-    return set_state(State::kLate);
+    return;
   }
   if (!progress.is_scanning || now >= progress_time_ + kStallTimeout) {
     set_state(State::kSlow);

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <cmath>
+
 #include "unit/query/test_cluster.h"
 
 namespace wintrail {
@@ -22,6 +24,23 @@ class EarlyHedgeTest : public testing::Test {
     for (int index = 0; index < count; ++index) measure_query();
   }
   uint64_t count_hedges() { return cluster.get_gateway_statistics().hedged_request_count; }
+
+  // Stops the node for `share` of the time, in pauses with a median of 5 ms and a 99th percentile of 45 ms.
+  Task<> pause_repeatedly(TestNode& node, double share) {
+    while (true) {
+      const Duration pause = draw_pause();
+      node.runtime.halt_process();
+      co_await sleep_for(cluster.clock, pause);
+      node.runtime.resume_process();
+      co_await sleep_for(cluster.clock, duration_cast<Duration>(draw_pause() * (1 - share) / share));
+    }
+  }
+  Duration draw_pause() {
+    double sum = 0;  // Nearly a standard normal variable.
+    for (int index = 0; index < 12; ++index)
+      sum += (static_cast<double>(cluster.random.draw_integer(0, 1000)) / 1000) - 0.5;
+    return duration_cast<Duration>(5.5ms * std::exp(0.9 * sum));
+  }
 
   TestCluster cluster;
   int query_count = 0;
@@ -58,10 +77,13 @@ TEST_F(EarlyHedgeTest, PausedReplicaIsHedgedAfterTheObservedRoundTrips) {
   EXPECT_EQ(cluster.get_node(1).context.statistics.shard_query_count, request_count);
 }
 
-TEST_F(EarlyHedgeTest, LateFreshnessCheckIsHedged) {
+TEST_F(EarlyHedgeTest, FreshnessCheckIsHedgedOnlyAfterTheFullHedgeDelay) {
   run_queries(300);
+  cluster.get_node(0).probe_delay = 9ms;
+  measure_query();
+  EXPECT_EQ(count_hedges(), 0);
   cluster.get_node(0).probe_delay = 100ms;
-  EXPECT_LT(measure_query(), 11ms);
+  EXPECT_LT(measure_query(), 16ms);
 }
 
 TEST_F(EarlyHedgeTest, RequestThatWaitsForAWorkerIsHedgedWithinTheBudget) {
@@ -71,6 +93,25 @@ TEST_F(EarlyHedgeTest, RequestThatWaitsForAWorkerIsHedgedWithinTheBudget) {
   run_queries(290);
   // The 16 of a full budget, and one for ten further requests.
   EXPECT_THAT(count_hedges(), testing::AllOf(testing::Ge(30), testing::Le(46)));
+}
+
+TEST_F(EarlyHedgeTest, ShortPausesOfReplicasCostFewHedges) {
+  constexpr int kQueryCount = 5000;
+  cluster.get_network().set_conditions({.min_delay = 1500us, .max_delay = 1700us});
+  for (const uint32_t index : {0, 1, 2}) cluster.get_node(index).probe_delay = 3200us;
+  run_queries(300);
+  TaskScope pauses;
+  pauses.spawn_task(pause_repeatedly(cluster.get_node(0), 0.26));
+  pauses.spawn_task(pause_repeatedly(cluster.get_node(1), 0.1));
+  std::vector<Duration> latencies;
+  for (int index = 0; index < kQueryCount; ++index) {
+    latencies.push_back(measure_query());
+    cluster.clock.run_for(1ms * cluster.random.draw_integer(0, 100));
+  }
+  std::ranges::sort(latencies);
+  // The 99th percentile of a query of three shards.
+  EXPECT_LT(latencies[kQueryCount * 997 / 1000], 33ms);
+  EXPECT_LT(count_hedges(), kQueryCount / 10);
 }
 
 TEST_F(EarlyHedgeTest, ScanThatAdvancesIsNotHedged) {
