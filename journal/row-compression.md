@@ -58,7 +58,17 @@ Both codecs ran in one process on a busy Xeon (Emerald Rapids), with AVX-512. `p
 | `stack-trace` | 2,957 | 752; 4,070; 957 | 624; 2,459; 426 |
 | Real logs | 170 | 43.5; 257; 54 | 44.5; 91; 21 |
 
-A segment of 128 KiB or more is also no longer copied before it is compressed, which took 21 ns a line. Into memory outside the cache, decoding took 85 ns a row,
+**Those gains in bytes hold only for large messages,** which we noticed after the codec had landed. A message under 128 KiB therefore still gets LZ4, at LZ4's cost. A busy link fills its messages to 448 KiB.
+
+| Ratio to LZ4, by the size of a message | 8 KB | 32 KB | 100 KB | 250 KB | 448 KB |
+|---|--:|--:|--:|--:|--:|
+| `incident` | 1.16 | 1.12 | 1.03 | 0.95 | 0.90 |
+| The same with keys of 7 bytes | 1.07 | 1.03 | 0.97 | 0.93 | |
+| `nested` | 1.38 | 1.24 | 1.07 | 0.96 | 0.91 |
+| The same with keys of 7 bytes | 1.27 | 1.30 | 1.29 | 1.27 | |
+| Real logs | 1.07 | 1.04 | 1.06 | 1.04 | 1.02 |
+
+A segment of 192 KiB or more is also no longer copied before it is compressed, which took 21 ns a line. Into memory outside the cache, decoding took 85 ns a row,
 and 63 ns with prefetches of the output. Prefetching the compressor's literals gained nothing.
 
 ## In inserted parts

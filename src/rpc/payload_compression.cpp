@@ -19,7 +19,9 @@ constexpr size_t kMinWorkerBytes = 8 << 10;
 constexpr size_t kMaxInlineBytes = 512 << 10;
 // Decompression is this many times as fast as compression.
 constexpr size_t kDecompressionSpeedup = 4;
-constexpr size_t kMinSeparateSegmentBytes = 128 << 10;
+// A shorter text has few long matches, and compress_rows leaves up to a third more of it than LZ4 does.
+constexpr size_t kMinRowCodecBytes = 128 << 10;
+constexpr size_t kMinSeparateSegmentBytes = 192 << 10;
 
 static_assert(kPayloadPadding >= columnar::kPaddingBytes);
 
@@ -119,7 +121,9 @@ SharedBytes decompress_payload(const SharedBytes& payload, size_t max_bytes) {
 }
 
 Task<SharedBytes> run_compression(Runtime& runtime, ByteSegments payload, PayloadCodec codec) {
-  const bool is_inline = should_compress_inline(runtime, count_bytes(payload));
+  const size_t byte_count = count_bytes(payload);
+  if (codec == PayloadCodec::kRows && byte_count < kMinRowCodecBytes) codec = PayloadCodec::kLz4;
+  const bool is_inline = should_compress_inline(runtime, byte_count);
   auto compress = [payload = std::move(payload), codec] { return compress_payload(payload, codec); };
   if (is_inline) co_return compress();
   Result<SharedBytes> compressed = co_await run_work(runtime, WorkClass::kSocket, std::move(compress));

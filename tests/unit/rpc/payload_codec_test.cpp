@@ -19,6 +19,16 @@ TEST(PayloadCodec, SubstitutesLz4WhileAPeerMayRunThePreviousRelease) {
   EXPECT_EQ(select_codec(PayloadCodec::kRows), PayloadCodec::kRows);
 }
 
+TEST(PayloadCodec, SubstitutesLz4ForASmallPayload) {
+  EventLoop loop;
+  const auto read_codec = [&](size_t byte_count) {
+    const ByteSegments payload{SharedBytes(std::string(byte_count, 'x'))};
+    return static_cast<PayloadCodec>(loop.run_task(run_compression(loop, payload, PayloadCodec::kRows)).get_view()[0]);
+  };
+  EXPECT_EQ(read_codec(100'000), PayloadCodec::kLz4);
+  EXPECT_EQ(read_codec(200'000), PayloadCodec::kRows);
+}
+
 TEST(PayloadCodec, RestoresSmallAndLargeSegmentsInTheirOrder) {
   ByteSegments segments;
   for (const size_t size : {10, 0, 200'000, 3000, 50'000, 1'500'000, 140'000, 7}) {
