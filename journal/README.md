@@ -121,6 +121,7 @@ The [manual](../README.md#documentation) describes the present.
 ## Indexes and caches
 
 - [The id index](id-index.md)
+- [Looking up an absent id in a full hour](id-lookups.md)
 - [Audit of the caches](cache-audit.md)
 - [Ids that are typed as plain substrings](id-substrings.md)
 - [Searching for digits](digit-search.md)

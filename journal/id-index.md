@@ -59,4 +59,4 @@ The first attempt had 28 bits, and kept the granule's index in whole bits below 
 brought `incident` to 8.7% above version 1. Multiplying by the granule count recovers the fraction of a bit.
 
 One segment for each part would need the entries of all repacked granules in memory, or a temporary file. Smaller pages in the
-old code would have cost a code table and a checksum each.
+old code would have cost a code table and a checksum each. [Format version 4](id-lookups.md) comes close to one segment.

@@ -11,7 +11,8 @@ namespace {
 
 // The indexes of a shard's 48 unmerged parts then take at most three eighths of the default index cache.
 constexpr uint64_t kMaxByteCount = 512 << 10;
-constexpr uint64_t kBytesPerLookup = 64 << 10;
+// Reading and verifying so many costs about as much as one lookup in the file.
+constexpr uint64_t kBytesPerLookup = 16 << 10;
 
 uint64_t count_index_bytes(const Footer& footer) {
   uint64_t byte_count = 0;

@@ -9,6 +9,7 @@
 #include "part/file/cached_id_index.h"
 #include "part/granule/id_hash.h"
 #include "support/string_file.h"
+#include "support/version_one_parts.h"
 #include "unit/part/random_rows.h"
 
 namespace wintrail::columnar {
@@ -162,6 +163,22 @@ TEST(IdIndex, MovedEntriesOfOlderFormatsKeepASegmentOfTheirOwn) {
     files.clear();
     files.push_back(std::move(merged));
   }
+}
+
+// Never regenerate these bytes. The last two granules are copyable, so only they have whole hashes.
+TEST(IdIndex, StoredIndexOfVersionFourIsReadable) {
+  IndexFile file{make_part_input(part_model::decode_base64(
+      "BNIKA4gAAAAAAABNtD0sJ4gBk1YBFFD5CAMEAAEOS88blKh3GEcEHGIEAAAAAAAAQzTzL4iofIOIykenqXuii7KHZB7tqAQnIwAAAAEJAAAAAwAA"
+      "AAAAAAEAAAAAAgAAAAAAAgAAAAAAAgAAAAAAMwAAAAEABgEMAAAAAgAAAAAAAAYAAAAAAggAAAAEAAECAwABJgYAAAACBAUmASAAAgAAAAAAABrq"
+      "lKu7wvUhAAAAAAAAAABoAAAAV1RQVA=="))};
+  file.footer = read_footer(*file.input);
+  ASSERT_EQ(file.footer.format_version, kLongIdHashFormatVersion);
+  TokenGranules expected;
+  for (uint32_t granule = 0; granule < 6; ++granule) {
+    expected[fmt::format("token_{:06}", granule)].insert(granule);
+    expected["common_1"].insert(granule);
+  }
+  check_index(file, expected);
 }
 
 // A merge finds these from templates and variables, without the messages.
