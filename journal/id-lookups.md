@@ -52,6 +52,8 @@ At the end, each of the 4,096 buckets is gathered from all runs and sorted withi
 - A pending probe decides nothing. Its part stays in the queue, and the third attempt waits.
 - Merges write version 4 only in a cluster of format version 5. `part_format_upgrade_test.cpp` checks that. The simulator's random seeds write version 4, but they neither
   look up ids nor start at an older format, so no planted bug covers these points.
+- In a cluster with one node of release 0.4.0, that node found all 526 sampled ids in the parts that the newer nodes had written. After the raise and
+  further merges, all 1,008 were found.
 
 ## Not built
 
