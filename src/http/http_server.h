@@ -55,6 +55,9 @@ struct HttpServerOptions {
   std::function<Task<Status>(HttpRequest&, BodyProgress)> acquire_body_credit;
   // Optional. Awaited before `byte_count` bytes of a refused body are discarded. After false it is awaited again.
   std::function<Task<bool>(size_t byte_count, bool has_started)> acquire_discard_credit;
+  // Optional. While it returns true, uploads do not enlarge their sockets' buffers. The next body on a connection fills
+  // that buffer without credit, and it can grow to many megabytes.
+  std::function<bool()> is_link_congested;
   // Optional. While it returns a time, older connections close after their next response, so that a load balancer can
   // move them. A client that comes back has no other server, and keeps its new connection.
   std::function<std::optional<TimePoint>()> get_drain_start_time;

@@ -261,7 +261,10 @@ Task<> HttpSession::receive_body(Exchange& exchange) {
 
 Task<> HttpSession::start_body_step(Exchange& exchange, BodyProgress progress) {
   if (const auto& acquire_credit = server_.options.acquire_body_credit) {
-    (co_await acquire_credit(exchange.request, progress)).throw_if_error();
+    const Status credit = co_await acquire_credit(exchange.request, progress);
+    const auto& is_link_congested = server_.options.is_link_congested;
+    connection_.get_stream().lock_receive_buffer(is_link_congested && is_link_congested());
+    credit.throw_if_error();
   }
   if (progress.received_bytes == 0) co_await wait_for_body_buffer(progress.declared_bytes.value_or(0));
   exchange.parser->reserve_body(progress.declared_bytes.value_or(0));

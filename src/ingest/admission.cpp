@@ -9,6 +9,7 @@ namespace {
 
 // How long an upload pauses for the credit of its size class while its own flow has some.
 constexpr Duration kMaxClassPause = 500ms;
+constexpr Duration kArrivalPollPeriod = 100ms;
 
 uint64_t estimate_body_bytes(const InsertRequest& request) {
   const bool is_snappy = request.compression == Compression::kNone && request.format == BodyFormat::kLokiProtobuf;
@@ -86,13 +87,24 @@ Task<Status> Admission::wait_for_upload_credit(InsertRequest& request, BodyProgr
                            .upload_id = request.upload_id,
                            .size_class = static_cast<size_t>(std::bit_width(upload_bytes))};
     if (is_first_step) options.timeout = deadline - runtime_.get_time();
-    has_credit = (!link_.has_capacity() && has_mostly_arrived(progress)) ||
-                 co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, options) ||
-                 has_mostly_arrived(progress);
+    has_credit = co_await wait_for_link_credit(flow, progress, options);
   }
   request.credit_wait_time += runtime_.get_time() - start_time;
   if (has_credit || !is_first_step) co_return Ok{};
   co_return make_credit_error();
+}
+
+// A body that arrives during the wait ends it.
+Task<bool> Admission::wait_for_link_credit(Flow flow, const BodyProgress& progress, UntimedOptions options) {
+  if (link_.has_capacity()) co_return co_await link_.wait_for_untimed_credit(flow, progress.next_bytes, options);
+  TaskGroup<bool> wait(runtime_);
+  while (!has_mostly_arrived(progress)) {
+    if (wait.empty()) wait.spawn_task(link_.wait_for_untimed_credit(flow, progress.next_bytes, options));
+    if (const auto has_credit = co_await wait.wait_for_result(runtime_.get_time() + kArrivalPollPeriod)) {
+      co_return *has_credit;
+    }
+  }
+  co_return true;
 }
 
 Task<Result<Admission::Ticket>> Admission::admit_request(const InsertRequest& request) {

@@ -57,6 +57,7 @@ class Admission {
  private:
   Duration get_max_credit_wait(const InsertRequest& request, uint64_t upload_bytes) const;
   bool has_row_buffer(const InsertRequest& request, uint64_t byte_count) const;
+  Task<bool> wait_for_link_credit(Flow flow, const BodyProgress& progress, UntimedOptions options);
   Task<ClientCredits::Credit> wait_for_credit(const InsertRequest& request, Flow flow, uint64_t byte_count);
 
   Runtime& runtime_;

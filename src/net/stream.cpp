@@ -1,5 +1,6 @@
 #include "net/stream.h"
 
+#include <linux/socket.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -188,6 +189,12 @@ size_t Stream::count_unread_bytes() const {
   int byte_count = 0;
   ioctl(socket_.get_descriptor(), FIONREAD, &byte_count);
   return byte_count;
+}
+
+void Stream::lock_receive_buffer(bool is_locked) {
+  if (std::exchange(is_receive_buffer_locked_, is_locked) == is_locked) return;
+  const int locks = is_locked ? SOCK_RCVBUF_LOCK : 0;
+  setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_BUF_LOCK, &locks, sizeof locks);
 }
 
 void Stream::reset_on_close(bool is_enabled) const {

@@ -69,6 +69,8 @@ class Stream {
   std::pair<uint64_t, uint64_t> count_transferred_bytes() const;
   // The received bytes that the kernel holds, including the overhead of TLS.
   size_t count_unread_bytes() const;
+  // While it is locked, the kernel does not enlarge the buffer. Has no effect before Linux 5.15.
+  void lock_receive_buffer(bool is_locked);
   // Unlike the end of input, true only if the other side cannot receive either. That takes a write to find out.
   bool is_reset() const;
   // The time since the kernel last received data, whenever this process read it.
@@ -92,6 +94,7 @@ class Stream {
   Socket socket_;
   std::string close_reason_;
   std::unique_ptr<TlsSession> tls_;
+  bool is_receive_buffer_locked_ = false;
 };
 
 // `tls` may be null. Throws Failure(kUnreachable).

@@ -89,6 +89,7 @@ HttpServerOptions Node::make_server_options() {
             return acquire_upload_credit(services_ ? &services_->get_gateway() : nullptr, request, progress);
           },
       .acquire_discard_credit = std::bind_front(&Node::acquire_discard_credit, this),
+      .is_link_congested = [this] { return services_ && services_->get_link().is_congested(); },
       .get_drain_start_time =
           [this] { return services_ ? services_->get_gateway().get_health().get_demotion_start_time() : std::nullopt; },
       .is_short_of_cpu = [this] { return services_ && services_->get_gateway().is_short_of_cpu(); },

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
+#include <sys/socket.h>
 
 #include "http/http_client.h"
 #include "http/http_connection.h"
@@ -227,6 +228,27 @@ TEST_F(HttpTest, ReadsABodyOnlyAsFarAsItsCredit) {
   EXPECT_TRUE(last_request->body_credit);
   EXPECT_THAT(steps, testing::ElementsAre(std::tuple(body.size(), 0, kBodyStepBytes),
                                           std::tuple(body.size(), kBodyStepBytes, 5)));
+}
+
+TEST_F(HttpTest, LittleOfABodyArrivesAheadOfItsCreditOnACongestedLink) {
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  int value = 0;
+  socklen_t size = sizeof value;
+  if (getsockopt(probe.get(), SOL_SOCKET, SO_BUF_LOCK, &value, &size) != 0) GTEST_SKIP() << "needs SO_BUF_LOCK";
+  ASSERT_EQ(getsockopt(probe.get(), SOL_SOCKET, SO_RCVBUF, &value, &size), 0);
+  size_t max_unread_bytes = 0;
+  options.is_link_congested = [] { return true; };
+  options.acquire_body_credit = [&](HttpRequest& /*request*/, BodyProgress progress) -> Task<Status> {
+    co_await sleep_for(loop, 5ms);
+    max_unread_bytes = std::max(max_unread_bytes, progress.count_unread_bytes());
+    co_return Ok{};
+  };
+  start_server();
+  const std::string body(16 * kBodyStepBytes, 'x');
+  RunningTask request(loop, start_request({.method = "POST", .body = body}));
+  EXPECT_TRUE(request.wait_for_value()->body == body);
+  EXPECT_GT(max_unread_bytes, 0U);
+  EXPECT_LE(max_unread_bytes, 2 * static_cast<size_t>(value));
 }
 
 TEST_F(HttpTest, ARefusalBeforeASmallBodyKeepsTheConnection) {

@@ -816,6 +816,20 @@ TEST_F(Gateway, BusyServiceKeepsItsCreditAsASmallShareOfAMixedBatch) {
   EXPECT_EQ(finish_inserts(inserts), 1);
 }
 
+TEST_F(Gateway, UploadStopsWaitingForTheLinkOnceMostOfItsBodyHasArrived) {
+  const LinkWindow::Credit whole_window = runtime.run_task(
+      flow_control.link.acquire_credit({}, LinkWindow::kMaxChunkBytes, QueuePosition::kBack, kNoDeadline));
+  for (const size_t arrived_bytes : {400'000, 600'000}) {
+    const TimePoint arrival_time = runtime.get_time() + 250ms;
+    const auto count_unread_bytes = [&] { return runtime.get_time() < arrival_time ? 0 : arrived_bytes; };
+    InsertRequest request;
+    const Status credit =
+        runtime.run_task(gateway->wait_for_upload_credit(request, {1'000'000, 0, kBodyStepBytes, count_unread_bytes}));
+    EXPECT_EQ(static_cast<bool>(credit), arrived_bytes == 600'000);
+    EXPECT_EQ(request.credit_wait_time, credit ? 300ms : 3500ms);
+  }
+}
+
 TEST_F(Gateway, PausesAndRefusesOnlyTheUploadsOfAServiceWhoseRowsWait) {
   scripts[0].offer_delay = 4s;
   const auto make_request = [](const char* service) {
