@@ -18,6 +18,8 @@ service beside 28 MB requests took 2.4 s, and 2.2 s in a later run. Simulated fi
 
 ## A delay that is not a queue
 
+For uploads and the link's window, [the machine's byte rate](full-links.md) has replaced the estimates of this section.
+
 On 180 nodes, queries starved the machines' network stacks. Round trips rose to hundreds of milliseconds on links that were not
 full, and goodput fell to zero for two minutes. All three stages had taken the delay for their own queue: the link's window fell
 to 128 KiB a round trip, push credit halved because offers were slow, and client credit shrank because transfers were. A batch

@@ -58,6 +58,8 @@ A demotion now needs two fast gateways.
 
 ## A gateway with a slow link
 
+The cause was [fixed later](bugs/bug-late-pings-throttle-links-with-room.md), without a demotion.
+
 When 2M lines/s began on 87 idle machines, acknowledgements took up to 43 s for 100 s. Of the twelve gateways, we examined four, and only one had refused inserts. Other tenants took 2.2 of its 4 cores,
 so its pings were late, and its link window stayed at the minimum of 128 KiB. The guaranteed rate was zero, because no traffic had flowed unthrottled yet. Its event loop used a quarter of a core and was prompt, so it never demoted itself.
 

@@ -293,3 +293,5 @@ The verdicts come from reading. The reviewer wrote `c2aca8bd`, which narrows thr
 | The combined acceptance scenario | After a give-up, it removes an object that no log names, as `tiering.md` tells an operator to. | **It now needs an operator there.** Only objects that existed at the power cut are removed, so any other still fails it, and the lines are audited afterwards. |
 | `RemovedReplicaDoesNotVouchForFreshness` | It also reads through a shared probe. | Stricter |
 | Scenarios of temporary replicas, upgrades, backups and former groups | Helpers moved or gained parameters. | No limit, rate, duration or seed changed. The defaults are the old values. |
+| `load_simulation_slow-gateway-link` | The expected failure became an ordinary test, and its first phase allows 2.5 s instead of 6. | Stricter |
+| `UploadsSlowDownOnlyWhileThePingsOfAllPeersAreLate` | Its link is now full. It had required the throttle on an idle link, which was the bug. | Its limits are unchanged. |

@@ -230,6 +230,12 @@ TEST_F(HttpTest, ReadsABodyOnlyAsFarAsItsCredit) {
                                           std::tuple(body.size(), kBodyStepBytes, 5)));
 }
 
+Task<Status> pause_body(EventLoop& loop, BodyProgress progress, size_t& max_unread_bytes) {
+  co_await sleep_for(loop, 5ms);
+  max_unread_bytes = std::max(max_unread_bytes, progress.count_unread_bytes());
+  co_return Ok{};
+}
+
 TEST_F(HttpTest, LittleOfABodyArrivesAheadOfItsCreditOnACongestedLink) {
   const FileDescriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   int value = 0;
@@ -238,10 +244,8 @@ TEST_F(HttpTest, LittleOfABodyArrivesAheadOfItsCreditOnACongestedLink) {
   ASSERT_EQ(getsockopt(probe.get(), SOL_SOCKET, SO_RCVBUF, &value, &size), 0);
   size_t max_unread_bytes = 0;
   options.is_link_congested = [] { return true; };
-  options.acquire_body_credit = [&](HttpRequest& /*request*/, BodyProgress progress) -> Task<Status> {
-    co_await sleep_for(loop, 5ms);
-    max_unread_bytes = std::max(max_unread_bytes, progress.count_unread_bytes());
-    co_return Ok{};
+  options.acquire_body_credit = [&](HttpRequest& /*request*/, BodyProgress progress) {
+    return pause_body(loop, std::move(progress), max_unread_bytes);
   };
   start_server();
   const std::string body(16 * kBodyStepBytes, 'x');
