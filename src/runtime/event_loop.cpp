@@ -278,8 +278,7 @@ Duration EventLoop::get_busy_time() const { return get_time() - state_->wake_up_
 bool EventLoop::should_offload_transfers() { return state_->core_count >= kMinOffloadCoreCount && !has_spare_time(); }
 
 WorkId EventLoop::submit_work(WorkTag tag, Callback work, Callback on_done) {
-  return state_->workers.submit_item(tag, {std::move(work), std::move(on_done), tag.work_class == WorkClass::kQuery},
-                                     !has_spare_time());
+  return state_->workers.submit_item(tag, {std::move(work), std::move(on_done), tag.work_class == WorkClass::kQuery});
 }
 
 void EventLoop::set_query_results_deferred(bool is_deferred) { state_->are_query_results_deferred = is_deferred; }

@@ -21,11 +21,11 @@ WorkerPool::WorkerPool(size_t core_count, Duration idle_timeout, FinishHandler o
   set_thread_time_slice(kEventLoopTimeSlice);
 }
 
-WorkId WorkerPool::submit_item(WorkTag tag, WorkItem item, bool is_loop_busy) {
+WorkId WorkerPool::submit_item(WorkTag tag, WorkItem item) {
   std::unique_lock lock(mutex_);
   if (is_stopped_) return 0;
   const WorkId id = scheduler_.add_item(tag, std::move(item));
-  dispatch_items(std::move(lock), nullptr, is_loop_busy);
+  dispatch_items(std::move(lock), nullptr);
   return id;
 }
 
@@ -56,8 +56,7 @@ WorkStatistics WorkerPool::get_statistics() const {
   return scheduler_.get_statistics();
 }
 
-std::optional<StartedWork> WorkerPool::dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller,
-                                                      bool is_loop_busy) {
+std::optional<StartedWork> WorkerPool::dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller) {
   if (is_stopped_) return std::nullopt;
   Sleepers sleepers;
   while (std::optional<StartedWork> started = scheduler_.start_next_item()) {
@@ -66,7 +65,6 @@ std::optional<StartedWork> WorkerPool::dispatch_items(std::unique_lock<std::mute
     state.ready_items.push_back(std::move(*started));
     // A thread that is between two items will find this one.
     if (++state.unfinished_item_count <= state.count_awake_workers()) continue;
-    if (is_loop_busy && priority == WorkPriority::kInsert && state.waking_worker_count > 0) continue;
     // Only the event loop can set its own timer.
     if (priority != WorkPriority::kQuery || caller != nullptr || state.count_awake_workers() == 0) {
       add_awake_worker(priority, sleepers);
@@ -101,8 +99,6 @@ void WorkerPool::add_awake_worker(WorkPriority priority, Sleepers& sleepers) {
   std::vector<Worker*>& idle_workers = get_state(priority).idle_workers;
   if (idle_workers.empty()) return start_worker(priority);
   idle_workers.back()->is_idle = false;
-  idle_workers.back()->is_waking = true;
-  ++get_state(priority).waking_worker_count;
   sleepers.push_back(idle_workers.back()->woken);
   idle_workers.pop_back();
 }
@@ -167,19 +163,8 @@ std::optional<StartedWork> WorkerPool::wait_for_item(Worker& worker) {
     worker.is_idle = true;
     state.idle_workers.push_back(&worker);
     worker.woken->wait_for(lock, idle_timeout_, [&] { return !worker.is_idle || is_stopped_; });
-    if (std::exchange(worker.is_waking, false)) --state.waking_worker_count;
   }
-  if (!is_stopped_ && !worker.is_idle) {
-    StartedWork started = take_ready_item(state);
-    Sleepers sleepers;
-    if (worker.priority == WorkPriority::kInsert) {
-      for (size_t count = state.count_awake_workers(); count < state.unfinished_item_count; ++count)
-        add_awake_worker(worker.priority, sleepers);
-    }
-    lock.unlock();
-    for (const auto& sleeper : sleepers) sleeper->notify_one();
-    return started;
-  }
+  if (!is_stopped_ && !worker.is_idle) return take_ready_item(state);
   std::erase(state.idle_workers, &worker);
   worker.has_exited = true;
   --state.live_worker_count;

@@ -34,8 +34,7 @@ class WorkerPool {
   WorkerPool(size_t core_count, Duration idle_timeout, FinishHandler on_finished);
   ~WorkerPool() { join_threads(); }
 
-  // With `is_loop_busy`, a thread that has just been woken wakes the one for this item, which saves the loop the call.
-  WorkId submit_item(WorkTag tag, WorkItem item, bool is_loop_busy);
+  WorkId submit_item(WorkTag tag, WorkItem item);
   // Returns false if the item has started.
   bool cancel_item(WorkId id);
   // The caller must call wake_overdue_workers by then.
@@ -54,7 +53,6 @@ class WorkerPool {
     // Shared, because it is notified after the mutex has been released, when the worker may have exited.
     std::shared_ptr<std::condition_variable> woken = std::make_shared<std::condition_variable>();
     bool is_idle = false;
-    bool is_waking = false;  // Notified, and not yet running.
     bool has_exited = false;
   };
   struct PriorityState {
@@ -62,7 +60,6 @@ class WorkerPool {
     std::deque<StartedWork> ready_items;
     std::vector<Worker*> idle_workers;
     size_t live_worker_count = 0;
-    size_t waking_worker_count = 0;
     size_t unfinished_item_count = 0;  // Ready or running.
 
     size_t count_awake_workers() const { return live_worker_count - idle_workers.size(); }
@@ -72,8 +69,7 @@ class WorkerPool {
 
   PriorityState& get_state(WorkPriority priority) { return priorities_[static_cast<size_t>(priority)]; }
   // Finds a thread for each item that may start, and releases `lock`. Returns an item for `caller`, unless it is null.
-  std::optional<StartedWork> dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller,
-                                            bool is_loop_busy = false);
+  std::optional<StartedWork> dispatch_items(std::unique_lock<std::mutex> lock, const Worker* caller);
   // The caller notifies `sleepers` after it has released the mutex.
   void add_awake_worker(WorkPriority priority, Sleepers& sleepers);
   StartedWork take_ready_item(PriorityState& state);

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
-#include <latch>
 #include <set>
 #include <thread>
 
@@ -28,19 +27,6 @@ TEST(WakeUps, WorkWithoutACallbackIsDestroyedAtALaterWakeUp) {
   EXPECT_LT(count_thread_sleeps([&] { loop.run_task(sleep_for(loop, 150ms)); }), kItemCount / 2);
   EXPECT_TRUE(run_until(loop, [&] { return finished_count.use_count() == 1; }));
   EXPECT_EQ(*finished_count, kItemCount);
-}
-
-// Each item ends only once all have started, so none may be left without a thread.
-TEST(WakeUps, WorkersWakeEachOtherForABusyLoop) {
-  EventLoop loop({.is_always_busy = true});
-  for (int round = 0; round < 200; ++round) {
-    const int item_count = 1 + (round % 12);
-    std::latch started(item_count);
-    int finished_count = 0;
-    for (int index = 0; index < item_count; ++index)
-      loop.submit_work(WorkClass::kDisk, [&] { started.arrive_and_wait(); }, [&] { ++finished_count; });
-    ASSERT_TRUE(run_until(loop, [&] { return finished_count == item_count; }));
-  }
 }
 
 // After short sleeps, the kernel timer keeps the deadline of a cancelled timer.
