@@ -91,3 +91,16 @@ Raft's heartbeats are half of the idle cost: 0.1.0 took 26 to 32 ms/s with one a
 - The three markers could renew the lease in turn, which would save about 4 ms/s. That needs a second key and staggered writers.
 - At 400 nodes and 600 shards, the JSON gateway and its inner gRPC client are half of the leader's profile, and garbage collection 7%. A gRPC client
   would remove that half. It needs HTTP/2, and would replace the connection handling that the failover times depend on.
+
+## Polls in slots
+
+Each node polled at a random time of the second, so that the polls would not meet. But reads that meet share one round of raft messages, and one wake-up of each member. A node now draws one of ten slots of the wall clock.
+A wrong clock only loses that gain. `store_benchmark URLS 180 60 0s 16 SLOTS`, without TLS, on a busy host:
+
+| Slots | ms/s of three members: side by side; alone | Append p50; p99 alone, ms |
+|--:|---|---|
+| 100,000 | 225; 209 | 2.0; 10.0 |
+| **10** | 168; 156 | 1.9; 12.7 |
+| 4 | 163; discarded, because the benchmark missed a third of its appends | |
+
+That is a quarter less. Fewer slots gain little more, and an append waits behind a slot's polls, which are 60 with 600 nodes. That size was not run.

@@ -49,8 +49,10 @@ def find_roles(cluster: Cluster, storage_node_count: int) -> dict[int, str]:
     client = HttpClient(cluster.make_tls_context(), cluster.read_token("admin"))
     roles = dict.fromkeys(cluster.get_all_pids(), "etcd")
     roles |= {process["pid"]: "supervisor" for process in cluster.list_processes("coordinator")}
-    for index, (pid, url) in enumerate(zip(cluster.list_node_pids(), cluster.list_urls())):
-        is_writer = any("parts_sealed" in name and value > 1 for name, value in client.get_metrics(url).items())
+    part_counts = [client.get_metrics(url)["wintrail_parts_sealed_total"] for url in cluster.list_urls()]
+    for index, (pid, part_count) in enumerate(zip(cluster.list_node_pids(), part_counts)):
+        # A standby seals a few parts when the writer is late.
+        is_writer = 2 * part_count > max(part_counts)
         roles[pid] = "gateway" if index >= storage_node_count else "writer" if is_writer else "follower"
     return roles
 
