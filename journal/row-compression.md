@@ -129,6 +129,22 @@ A rolling upgrade of three nodes in three sites from `c3b4b526`, under the recor
 | A decoded batch of over 32 KiB keeps the buffer that it was written to, instead of being copied. The cache misses of a fresh buffer overlap with parsing. | Decoding 415 to 391 ns a line |
 | [A lightly loaded node keeps more free pages](allocator.md#lightly-loaded-nodes) | One purge and refault of 100 MB less in 260 s, on the writer of one shard |
 
+## In a cluster
+
+Two clusters ran side by side on four busy cores, three times. Each had three nodes in three sites, TLS, three shards and 100,000 `incident` lines/s for 45 s, without huge pages. The newer build also has this round's other
+changes to the event loops, and no profile guidance for the changed functions. Cells are ns a line, by profile.
+
+| | `8788ccc4` | After |
+|---|---|---|
+| Compression and decompression between sites | 696, 693, 662 | 304, 281, 285 |
+| Seal | 744, 720, 725 | 706, 655, 669 |
+| Decoding | 434, 415, 446 | 423, 399, 417 |
+| First merge | 741, 632, 673 | 712, 666, 687 |
+| Thousand lines per CPU-second | 229, 241, 234 | 256, 272, 265 |
+| Bytes a line between sites | 297, 296, 294 | 287, 288, 287 |
+
+That is about 470 ns a line, or 0.9 cores at 2M lines/s. **The aim of 2 cores is missed.** A cluster in one site gains only the 70 ns of the seal and the decoder.
+
 ## What stands in the way
 
 The profiles of decoding, sealing and merging are flat. By source line, nothing in the JSON scanner, the tokenizer or the copies of rows exceeds 13 ns a line, of 1,880 for the four stages in `part_benchmark`. These were measured and left:
