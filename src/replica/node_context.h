@@ -19,7 +19,6 @@ struct NodeContext : NodeEnvironment {
   static constexpr size_t kMaxChunksInFlight = 16;
   // Each holds up to 64 MiB.
   static constexpr size_t kMaxRunningUploads = 2;
-  static constexpr uint64_t kMinChunksPerSecond = 32;
 
   NodeContext(NodeEnvironment environment, ReplicaOptions replica_options, std::string data_path,
               RecoveryFactory create_recovery)
@@ -43,9 +42,8 @@ struct NodeContext : NodeEnvironment {
            contains_node(get_placement(shard).retiring_replicas, node);
   }
   const ShardRouter& get_router() { return routers.get_router(*directory.get_map()); }
-  // Small chunks keep a low send budget smooth, and let a higher priority in soon.
   uint64_t get_max_chunk_bytes() const {
-    return std::min(options.fetch_chunk_bytes, (options.send_bytes_per_second / kMinChunksPerSecond) + 1);
+    return std::min(options.fetch_chunk_bytes, send_budget.get_max_chunk_bytes());
   }
   // For planning only. Nothing expires until the map has a retention.
   std::set<Duration> list_expected_retentions() const {
@@ -63,14 +61,17 @@ struct NodeContext : NodeEnvironment {
   // Its constructor may use only the members above.
   std::unique_ptr<NodeRecovery> recovery;
   RouterCache routers;
+  // For missed parts, clones and backups.
   SendBudget send_budget;
+  // For new merge results. It grows with the inserts, so it limits only how fast a backlog shrinks.
+  SendBudget staging_budget{runtime, options.send_bytes_per_second};
   FairBudget insert_budget;
   Signal insert_buffer_freed;
   EarlySealBudget early_seals;
   // What the latest inserted part took to build and stage.
   Duration last_commit_time{};
   Semaphore chunk_permits;
-  // For merge results, which must not queue behind chunks that wait for a send budget.
+  // For merge results, which must not queue behind chunks that wait for a peer's send_budget.
   Semaphore staging_chunk_permits{runtime, kMaxChunksInFlight};
   // The size of the sources of the merges that are on a worker thread.
   std::shared_ptr<std::atomic<uint64_t>> merging_byte_count = std::make_shared<std::atomic<uint64_t>>();

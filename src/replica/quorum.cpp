@@ -20,6 +20,14 @@ uint64_t get_stage_positions(const Proposal& proposal) {
   return proposal.bytes.empty() ? kMergeStagePositions : kInsertStagePositions;
 }
 
+// An upper bound on how often merges rewrite the rows of a part of `byte_count`, which is not 0.
+uint64_t count_merge_levels(uint64_t byte_count, const MergePolicy& policy) {
+  uint64_t level_count = 0;
+  for (uint64_t ratio = policy.max_part_bytes / byte_count; ratio > 1; ratio /= std::max(policy.fan_in, 2U))
+    ++level_count;
+  return level_count;
+}
+
 }  // namespace
 
 Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
@@ -27,6 +35,10 @@ Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
   proposal.last_position = core_.log.get_position() + get_stage_positions(proposal);
   proposal.replicas = core_.log.get_state().replicas;
   proposal.generation = core_.log.get_generation();
+  const size_t merge_count = proposal.bytes.empty() ? 1 : 0;
+  staging_merge_count_ += merge_count;
+  const absl::Cleanup end_staging = [&] { staging_merge_count_ -= merge_count; };
+  record_merge_demand(proposal.bytes.size());
   const auto round = std::make_shared<Round>(core_.context.runtime);
   for (const NodeId node : proposal.replicas) {
     tasks_.spawn_task(record_answer(
@@ -34,9 +46,18 @@ Task<Status> Quorum::stage_part(Proposal& proposal, TimePoint deadline) {
         node == core_.context.node ? stage_locally(proposal) : stage_on_peer(round, node, proposal, deadline)));
   }
   const Status status = co_await wait_for_two_answers(round, deadline, "stage a part");
+  proposal.obtained_byte_count = std::max(proposal.obtained_byte_count, round->obtained_byte_count);
   if (status) proposal.clock_offset_ns = co_await select_clock_offset(round->clock_offsets_ns);
   if (status && proposal.is_bulk) co_await renew_bulk_stage(proposal, round->last_positions);
   co_return status;
+}
+
+// Each peer copies an inserted part's bytes again at each level of merges. One more level lets a backlog shrink. Only a
+// replica that waits for such copies counts them, because the others merge nothing, or keep up.
+void Quorum::record_merge_demand(uint64_t inserted_byte_count) {
+  if (staging_merge_count_ == 0 || inserted_byte_count == 0) return;
+  const uint64_t level_count = count_merge_levels(inserted_byte_count, core_.context.options.merge_policy) + 1;
+  core_.context.staging_budget.add_demand(inserted_byte_count * level_count * core_.log.list_peers().size());
 }
 
 // Inserts go on during a bulk push, so its positions count from its end. `last_positions` are the peers'.
@@ -145,6 +166,7 @@ Task<Result<StagePartReply>> Quorum::serve_stage(NodeId sender, StagePartRequest
                            core_.min_stage_position);
     }
     context.statistics.received_bytes[static_cast<size_t>(TransferPurpose::kStage)] += request.bytes.size();
+    record_merge_demand(request.bytes.size());
     const Status status = co_await fetcher_.store_pushed_part(request.part, request.bytes, request.last_position);
     if (!status) co_return status.get_error();
   } else if (!core_.parts.find_file(id)) {
@@ -155,7 +177,8 @@ Task<Result<StagePartReply>> Quorum::serve_stage(NodeId sender, StagePartRequest
   if (request.is_bulk)
     request.last_position = std::max(request.last_position, core_.log.get_position() + kMergeStagePositions);
   co_return StagePartReply{core_.log.make_reply_exchange(request.log),
-                           core_.parts.extend_stage(id, request.last_position), request.last_position};
+                           core_.parts.extend_stage(id, request.last_position), request.last_position,
+                           request.part.summary.byte_count - fetcher_.get_remaining_byte_count(request.part)};
 }
 
 Task<Result<LogExchange>> Quorum::serve_confirm(NodeId sender, ConfirmRequest request) {
@@ -221,6 +244,7 @@ Task<Status> Quorum::stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Pr
       round->clock_offsets_ns[peer] = reply->log.unix_time_ns - send_time.time_since_epoch().count();
       co_return Ok{};
     }
+    round->obtained_byte_count = std::max(round->obtained_byte_count, reply->obtained_byte_count);
     if (!core_.parts.extend_stage(proposal.part.id, last_position)) break;
     // A merge result that a deletion or an expiry has overtaken will never be fetched.
   } while (!round->is_finished && push_count == 0 && is_valid_merge(core_.log.get_state(), proposal.part));

@@ -23,6 +23,8 @@ struct Proposal {
   bool is_bulk = false;
   // For the entry of an inserted part.
   ReceivedByTenant received;
+  // Set by stage_part: the most bytes of a merge result that a peer has had.
+  uint64_t obtained_byte_count = 0;
 
   // Taken at the append, so that no block is older than the append of the one before it, which retention relies on.
   int64_t get_insert_time_ns(TimePoint now) const { return clock_offset_ns + now.time_since_epoch().count(); }
@@ -61,9 +63,11 @@ class Quorum {
     // Of the peers that have staged the part.
     std::map<NodeId, int64_t> clock_offsets_ns;
     std::vector<Position> last_positions;
+    uint64_t obtained_byte_count = 0;
     bool is_finished = false;
   };
 
+  void record_merge_demand(uint64_t inserted_byte_count);
   Task<> record_answer(std::shared_ptr<Round> round, NodeId node, Task<Status> answer);
   Task<Status> wait_for_two_answers(std::shared_ptr<Round> round, TimePoint deadline, std::string_view action);
   Task<Status> stage_on_peer(std::shared_ptr<Round> round, NodeId peer, Proposal proposal, TimePoint deadline);
@@ -78,6 +82,7 @@ class Quorum {
   ShardCore& core_;
   PartFetcher& fetcher_;
   std::map<NodeId, size_t> push_counts_;
+  size_t staging_merge_count_ = 0;
   TaskScope tasks_;
 };
 

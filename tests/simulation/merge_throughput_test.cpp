@@ -52,6 +52,34 @@ TEST_F(MergeThroughput, MergesKeepUpWithInsertsThatExceedTheSendBudget) {
   expect_convergence();
 }
 
+TEST_F(MergeThroughput, BacklogWithoutInsertsIsCopiedAtTheSendBandwidth) {
+  options.replica.send_bytes_per_second = kSendBytesPerSecond;
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, 2 * 128, 100);
+  set_merges_paused(false);
+  wait_until([&] { return count_sent_bytes(kNodeA, TransferPurpose::kMerge) > 0; });
+  cluster->run_for(5s);
+  EXPECT_NEAR(count_sent_bytes(kNodeA, TransferPurpose::kMerge), 5 * kSendBytesPerSecond, kSendBytesPerSecond / 2.0);
+  expect_convergence();
+}
+
+TEST_F(MergeThroughput, CopyThatMakesProgressOutlastsItsTimeout) {
+  options.replica.fetch_chunk_bytes = 200;
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, kFanIn, 800);
+  cluster->intercept_messages([](const NetworkMessage& message) -> Duration {
+    return message.type == MessageType::kFetchPart && message.is_reply ? 3s : 0s;
+  });
+  set_merges_paused(false);
+  cluster->run_for(70s);
+  ASSERT_EQ(count_entries(EntryType::kMergeParts), 0);
+  wait_until([&] { return count_entries(EntryType::kMergeParts) == 1; }, 5min);
+  expect_convergence();
+  EXPECT_EQ(count_sent_bytes(kNodeA, TransferPurpose::kMerge), 2 * get_status(kNodeA).target_byte_count);
+}
+
 TEST_F(MergeThroughput, RebuildRunsAtTheSendBudgetBesideInsertsAndTheirMerges) {
   options.replica.send_bytes_per_second = kSendBytesPerSecond;
   options.replica.log_retention_entries = 10;
@@ -90,7 +118,8 @@ TEST_F(MergeThroughput, MergeResultsDoNotQueueBehindTheChunksOfACatchUp) {
       insert_piece(kNodeA, piece);
     }
   }
-  wait_until([&] { return get_status(kNodeA, ShardId(options.shard_count - 1)).target_part_count == 1; });
+  for (ShardId shard(1); shard.value < options.shard_count; shard = shard + 1)
+    wait_until([&] { return get_status(kNodeA, shard).target_part_count == 1; }, 5min);
   cluster->start_node(kNodeC);
   cluster->run_for(2s);
   cluster->kill_node(kNodeB);

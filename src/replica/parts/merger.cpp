@@ -302,9 +302,9 @@ Task<Status> Merger::commit_result(LoggedPart part, std::shared_ptr<OwnedFile> f
 
 Task<Status> Merger::commit_merge(Proposal proposal) {
   NodeContext& context = core_.context;
-  const TimePoint deadline =
-      context.get_time() + kStageTimeout +
-      8 * std::chrono::seconds(proposal.part.summary.byte_count / context.options.send_bytes_per_second);
+  const Duration timeout = kStageTimeout + 8 * std::chrono::seconds(proposal.part.summary.byte_count /
+                                                                    context.options.send_bytes_per_second);
+  TimePoint deadline = context.get_time() + timeout;
   const uint64_t generation = proposal.generation;
   while (true) {
     const LogEntry entry{core_.log.get_state().head, 0,
@@ -314,7 +314,15 @@ Task<Status> Merger::commit_merge(Proposal proposal) {
     }
     if (const Status valid = validate_entry(core_.log.get_state(), entry); !valid) co_return valid;
     if (!quorum_.is_staged(proposal)) {
+      const uint64_t earlier_byte_count = proposal.obtained_byte_count;
       const Status staged = co_await quorum_.stage_part(proposal, deadline);
+      // Many results may share the link, and then none would arrive within a fixed time.
+      if (!staged && context.get_time() >= deadline && proposal.obtained_byte_count > earlier_byte_count) {
+        // stage_part sets this even if it fails, and is_staged would then hold.
+        proposal.last_position = {};
+        deadline = context.get_time() + timeout;
+        continue;
+      }
       if (!staged && is_valid_merge(core_.log.get_state(), proposal.part)) co_return staged;
       continue;
     }

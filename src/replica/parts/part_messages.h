@@ -15,6 +15,8 @@ struct StagePartReply {
   bool is_staged = false;
   // After a bulk push: the position that it holds the file for, which may be later than the request's.
   Position last_position;
+  // Of a merge result that it is still obtaining.
+  uint64_t obtained_byte_count = 0;
 };
 
 // Asks the receiver to hold a part durably until it has applied past `last_position`.
@@ -53,7 +55,7 @@ struct FetchPartRequest {
   TransferPurpose purpose = TransferPurpose::kCatchUp;
   // The fetched file failed its checksum: the receiver verifies its copy, and sends nothing.
   bool is_suspect = false;
-  // A proposer has asked the sender to stage this merge result, so the receiver's send budget does not apply.
+  // A proposer has asked the sender to stage this merge result, so the receiver's staging_budget applies.
   bool is_staging = false;
 };
 

@@ -1,5 +1,7 @@
 #include "replica/parts/part_sender.h"
 
+#include <bit>
+
 namespace wintrail {
 namespace {
 
@@ -34,12 +36,14 @@ Task<Result<FetchPartReply>> PartSender::serve_fetch(NodeId sender, FetchPartReq
     co_return reply;
   }
 
-  const uint64_t chunk_bytes =
-      request.is_staging ? kStagingChunkFactor * context.options.fetch_chunk_bytes : context.get_max_chunk_bytes();
+  SendBudget& budget = request.is_staging ? context.staging_budget : context.send_budget;
+  // The staging budget varies, and a chunk of another size voids the receiver's read-ahead.
+  const uint64_t chunk_bytes = request.is_staging ? std::min(kStagingChunkFactor * context.options.fetch_chunk_bytes,
+                                                             std::bit_floor(budget.get_max_chunk_bytes()))
+                                                  : context.get_max_chunk_bytes();
   const uint64_t byte_count = std::min(part.summary.byte_count - request.offset, chunk_bytes);
   if (byte_count < part.summary.byte_count) pins_[part.id] = {file, context.get_time() + kPinTime};
-  if (!request.is_staging &&
-      !co_await context.send_budget.acquire_bytes(request.purpose, byte_count, context.get_time() + kBudgetTimeout)) {
+  if (!co_await budget.acquire_bytes(request.purpose, byte_count, context.get_time() + kBudgetTimeout)) {
     co_return make_error(ErrorCode::kOverloaded, "the send budget of node {} is exhausted", context.node);
   }
   auto bytes = co_await run_work(context.runtime, WorkClass::kTransfer,

@@ -1,4 +1,4 @@
-// Serves a replica's part files to its peers, in chunks.
+// Serves a replica's part files to its peers, in chunks, within the node's send budgets.
 #pragma once
 
 #include <map>

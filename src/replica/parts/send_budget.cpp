@@ -7,6 +7,8 @@ namespace {
 
 // Unused budget carries over for this long, which absorbs timer latency.
 constexpr Duration kBurstTime = 10ms;
+constexpr Duration kDemandPeriod = 2s;
+constexpr uint64_t kMinChunksPerSecond = 32;
 constexpr uint64_t kMaxBypassingBytesPerByte = 4;
 
 }  // namespace
@@ -14,6 +16,23 @@ constexpr uint64_t kMaxBypassingBytesPerByte = 4;
 SendBudget::SendBudget(Runtime& runtime, uint64_t bytes_per_second)
     : runtime_(runtime), bytes_per_second_(std::max<uint64_t>(bytes_per_second, 1)), waiter_added_(runtime) {
   tasks_.spawn_task(grant_waiters());
+}
+
+void SendBudget::add_demand(uint64_t byte_count) {
+  update_demand_rate();
+  demand_byte_count_ += byte_count;
+}
+
+void SendBudget::update_demand_rate() {
+  const std::chrono::duration<double> period = runtime_.get_time() - demand_start_time_;
+  if (period < kDemandPeriod) return;
+  demand_bytes_per_second_ =
+      static_cast<uint64_t>(static_cast<double>(std::exchange(demand_byte_count_, 0)) / period.count());
+  demand_start_time_ = runtime_.get_time();
+}
+
+uint64_t SendBudget::get_max_chunk_bytes() const {
+  return ((bytes_per_second_ + demand_bytes_per_second_) / kMinChunksPerSecond) + 1;
 }
 
 Task<bool> SendBudget::acquire_bytes(TransferPurpose purpose, uint64_t byte_count, TimePoint deadline) {
@@ -36,9 +55,12 @@ Task<> SendBudget::grant_waiters() {
     Waiter* const waiter = select_waiter();
     for (uint64_t& byte_count : bypassing_bytes_) byte_count += waiter->byte_count;
     bypassing_bytes_.at(waiter->purpose_index) = 0;
-    const std::chrono::duration<double> send_time(static_cast<double>(waiter->byte_count) / bytes_per_second_);
-    free_time_ =
-        std::max(free_time_, runtime_.get_time() - kBurstTime) + std::chrono::duration_cast<Duration>(send_time);
+    update_demand_rate();
+    const std::chrono::duration<double> send_time(static_cast<double>(waiter->byte_count) /
+                                                  (bytes_per_second_ + demand_bytes_per_second_));
+    // The chunk's size may stem from a demand that has ended.
+    free_time_ = std::max(free_time_, runtime_.get_time() - kBurstTime) +
+                 std::min(std::chrono::duration_cast<Duration>(send_time), kDemandPeriod);
     waiter->is_granted = true;
     waiter->granted.set_value({});
   }
