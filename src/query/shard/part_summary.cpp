@@ -57,6 +57,11 @@ class TextIndexes {
     if (is_new) texts_.emplace_back(text);
     return entry->second;
   }
+  std::optional<uint32_t> find_text(std::string_view text) const {
+    const auto entry = indexes_.find(absl::string_view(text.data(), text.size()));
+    return entry == indexes_.end() ? std::nullopt : std::optional(entry->second);
+  }
+  size_t size() const { return texts_.size(); }
   std::vector<std::string>& get_texts() { return texts_; }
 
  private:
@@ -64,18 +69,42 @@ class TextIndexes {
   std::vector<std::string> texts_;
 };
 
+// Returns a list with all of `services`, and sets the index that each has in it. It is `previous` or extends it, unless
+// that is null, most of its services are gone, or another thread has extended it.
+std::shared_ptr<const ServiceList> make_service_list(std::shared_ptr<const ServiceList> previous, TextIndexes& services,
+                                                     std::vector<uint32_t>& indexes) {
+  if (previous && previous->end_offsets.size() > kFreeSeriesCount + (2 * services.size())) previous.reset();
+  ServiceList list = previous ? *previous : ServiceList{std::make_shared<std::atomic<size_t>>(0)};
+  size_t old_size = list.end_offsets.size();
+  indexes.assign(services.size(), UINT32_MAX);
+  for (uint32_t index = 0; index < old_size; ++index) {
+    if (const std::optional<uint32_t> service = services.find_text(list.get_name(index))) indexes[*service] = index;
+  }
+  for (size_t service = 0; service < indexes.size(); ++service) {
+    if (indexes[service] != UINT32_MAX) continue;
+    indexes[service] = list.end_offsets.size();
+    list.end_offsets.push_back(list.names.append(services.get_texts()[service]).size());
+  }
+  if (previous && list.end_offsets.size() == old_size) return previous;
+  if (!list.longest_size->compare_exchange_strong(old_size, list.end_offsets.size()))
+    list.longest_size = std::make_shared<std::atomic<size_t>>(list.end_offsets.size());
+  list.names.shrink_to_fit();
+  list.end_offsets.shrink_to_fit();
+  return std::make_shared<const ServiceList>(std::move(list));
+}
+
 }  // namespace
 
 uint64_t PartSummaryTable::get_byte_count() const {
-  uint64_t byte_count = (cells.capacity() * sizeof(TimeRange)) + (services.capacity() * sizeof(Service)) +
-                        service_names.capacity() + (entries.capacity() * sizeof(Entry));
+  uint64_t byte_count =
+      (cells.capacity() * sizeof(TimeRange)) + services->get_byte_count() + (entries.capacity() * sizeof(Entry));
   for (const Profile& profile : profiles) byte_count += sizeof profile + profile.labels.capacity();
   return byte_count;
 }
 
-std::string_view PartSummaryTable::get_service_name(uint32_t service) const {
-  const uint32_t offset = service == 0 ? 0 : services[service - 1].end_offset;
-  return std::string_view(service_names).substr(offset, services[service].end_offset - offset);
+std::string_view ServiceList::get_name(uint32_t service) const {
+  const uint32_t offset = service == 0 ? 0 : end_offsets[service - 1];
+  return {names.data() + offset, end_offsets[service] - offset};
 }
 
 std::optional<SummaryLabels> SummaryLabels::select_labels(const ScanContext& context, const CountScan& scan,
@@ -196,7 +225,7 @@ bool SummaryBuilder::run_steps(Slice& slice) {
   if (has_more ||
       (has_more.get_error().code != ErrorCode::kLimitExceeded && has_more.get_error().code != ErrorCode::kOverloaded)) {
     if (*has_more) return true;
-    PartSummaryTable table = make_table();
+    PartSummaryTable table = make_table(slice.context);
     slice.add_cost(kEntryCostNs * table.entries.size());
     ResultCache<CachedSummary>& cache = slice.context.caches->summaries;
     if (table.get_byte_count() <= cache.get_capacity_bytes() / kMaxCacheShare) {
@@ -208,7 +237,7 @@ bool SummaryBuilder::run_steps(Slice& slice) {
   return false;
 }
 
-PartSummaryTable SummaryBuilder::make_table() const {
+PartSummaryTable SummaryBuilder::make_table(const ScanContext& context) const {
   PartSummaryTable table{.time_range = time_range_};
   const columnar::MinuteSlot first_slot = find_minute_slot(cell_times_.min_ns);
   for (columnar::MinuteSlot slot = first_slot; slot <= find_minute_slot(cell_times_.max_ns); ++slot) {
@@ -250,16 +279,16 @@ PartSummaryTable SummaryBuilder::make_table() const {
              [](const ProfileEntry& entry) { return entry.profile; });
   for (std::string& labels : profiles.get_texts())
     table.profiles.push_back({compute_batch_key({}, labels), std::move(labels)});
+  const BatchKey list_key = compute_batch_key(labels_.scope + "services", encode_value(context.snapshot->shard));
+  const std::shared_ptr<const CachedSummary> previous = context.caches->summaries.find_value(list_key);
+  std::vector<uint32_t> service_indexes;
+  table.services = make_service_list(previous ? previous->services : nullptr, services, service_indexes);
+  context.caches->summaries.insert_value(list_key, {.services = table.services});
   table.entries.reserve(entries.size());
   for (const auto& [entry, profile] : entries) {
-    table.entries.push_back(entry);
+    table.entries.push_back({entry.time_ns, service_indexes[entry.service], entry.row_count});
     table.profiles[profile].end_entry = table.entries.size();
   }
-  table.services.reserve(services.get_texts().size());
-  for (const std::string& name : services.get_texts())
-    table.services.push_back(
-        {compute_batch_key({}, name), static_cast<uint32_t>(table.service_names.append(name).size())});
-  table.service_names.shrink_to_fit();
   return table;
 }
 

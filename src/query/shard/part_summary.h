@@ -12,16 +12,23 @@
 
 namespace wintrail {
 
+// Consecutive parts have nearly the same services, so their tables share one list, or an extension of it.
+struct ServiceList {
+  uint64_t get_byte_count() const { return names.capacity() + (end_offsets.capacity() * sizeof(uint32_t)); }
+  std::string_view get_name(uint32_t service) const;
+
+  // Of two lists with the same one, the shorter is a prefix of the other.
+  std::shared_ptr<std::atomic<size_t>> longest_size;
+  std::string names;
+  std::vector<uint32_t> end_offsets;
+};
+
 struct PartSummaryTable {
   // The values of all labels but the service.
   struct Profile {
     BatchKey hash;
     std::string labels;  // A series key.
     uint32_t end_entry = 0;
-  };
-  struct Service {
-    BatchKey hash;
-    uint32_t end_offset = 0;  // In service_names.
   };
   struct Entry {
     int64_t time_ns = 0;  // The start of its cell, or outside the cells the timestamp of its rows.
@@ -30,13 +37,11 @@ struct PartSummaryTable {
   };
 
   uint64_t get_byte_count() const;
-  std::string_view get_service_name(uint32_t service) const;
 
   TimeRange time_range;          // It has all rows of these times.
   std::vector<TimeRange> cells;  // Adjacent. They are the minute slots of the part's largest time segment.
   std::vector<Profile> profiles;
-  std::vector<Service> services;
-  std::string service_names;
+  std::shared_ptr<const ServiceList> services;
   std::vector<Entry> entries;  // By profile, and then by time.
 };
 
@@ -48,11 +53,15 @@ struct SummaryDemand {
   std::atomic<bool> is_building = false;
 };
 
+// It has one of its members.
 struct CachedSummary {
-  uint64_t get_byte_count() const { return table ? table->get_byte_count() : 0; }
+  uint64_t get_byte_count() const {
+    return table ? table->get_byte_count() : services ? services->get_byte_count() : 0;
+  }
 
   std::optional<PartSummaryTable> table;
-  std::shared_ptr<SummaryDemand> demand;  // Null if there is a table.
+  std::shared_ptr<SummaryDemand> demand;
+  std::shared_ptr<const ServiceList> services;  // Of the shard's last table.
 };
 
 // The labels of the tables that can answer one count.
@@ -64,7 +73,7 @@ struct SummaryLabels {
   BatchKey make_cache_key(PartId part) const;
 
   std::vector<std::string> names;  // Sorted and distinct.
-  std::string service_name;        // The one of `names` that Service holds, or empty.
+  std::string service_name;        // The one of `names` that ServiceList holds, or empty.
   logql::Dialect dialect = logql::Dialect::kNative;
   std::string scope;  // All that a table depends on, but its part.
 };
@@ -85,7 +94,7 @@ class SummaryBuilder {
  private:
   bool run_job(Slice& slice);
   void start_job(Slice& slice);
-  PartSummaryTable make_table() const;
+  PartSummaryTable make_table(const ScanContext& context) const;
 
   const SummaryLabels& labels_;
   const VisiblePart& part_;

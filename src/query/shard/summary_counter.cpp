@@ -9,6 +9,7 @@ using Entry = PartSummaryTable::Entry;
 
 // Each range that is left to a scan decodes the granules of all small services again.
 constexpr size_t kMaxCutCellCount = 2;
+constexpr size_t kMaxKnownGroupCount = 32;
 constexpr uint64_t kTableCostNs = 1000;
 constexpr uint64_t kProfileCostNs = 10;
 constexpr uint64_t kEvaluationCostNs = 150;
@@ -76,6 +77,21 @@ uint32_t SummaryCounter::evaluate_profile(std::string_view profile_labels) {
   return entry->second;
 }
 
+std::span<uint32_t> SummaryCounter::find_known_series(const ServiceList& services, uint32_t group) {
+  auto known = std::ranges::find_if(known_series_, [&](const KnownSeries& other) {
+    return other.group == group && other.longest_size == services.longest_size;
+  });
+  if (known == known_series_.end()) {
+    if (known_series_.size() == kMaxKnownGroupCount) return {};
+    known = known_series_.insert(known, {services.longest_size, group});
+  }
+  if (known->series.size() < services.end_offsets.size()) {
+    slice_.add_cost(services.end_offsets.size() - known->series.size());
+    known->series.resize(services.end_offsets.size(), kUndecided);
+  }
+  return known->series;
+}
+
 uint32_t SummaryCounter::evaluate_service(std::string_view service, uint32_t group) {
   slice_.add_cost(kEvaluationCostNs * (1 + service_predicates_.size()));
   for (const LabelPredicate* predicate : service_predicates_) {
@@ -120,16 +136,13 @@ TimeRanges SummaryCounter::count_table(const PartSummaryTable& table) {
   }
 
   uint64_t row_count = 0;
-  if (!selected.empty() && service_series_.empty()) service_series_.reserve(table.services.size());
-  // By service: the group that was looked up last, and its result.
-  std::vector<std::pair<uint32_t, uint32_t>> last_series(selected.empty() ? 0 : table.services.size(), {kRejected, 0});
   for (const auto& [entries, group] : selected) {
+    const std::span<uint32_t> known_series = find_known_series(*table.services, group);
     for (const Entry& entry : entries) {
-      auto& [last_group, series] = last_series[entry.service];
-      if (std::exchange(last_group, group) != group) {
-        const auto [known, is_new] = service_series_.try_emplace({table.services[entry.service].hash, group});
-        if (is_new) known->second = evaluate_service(table.get_service_name(entry.service), group);
-        series = known->second;
+      uint32_t series = known_series.empty() ? kUndecided : known_series[entry.service];
+      if (series == kUndecided) [[unlikely]] {
+        series = evaluate_service(table.services->get_name(entry.service), group);
+        if (!known_series.empty()) known_series[entry.service] = series;
       }
       if (series == kRejected) continue;
       writer_.enter_bucket(entry.time_ns);

@@ -24,22 +24,19 @@ class SummaryCounter {
   // The series key of some profiles, before and after the service.
   using Group = std::pair<std::string, std::string>;
 
-  struct ServiceGroup {
-    bool operator==(const ServiceGroup&) const = default;
-
-    BatchKey service_hash;
+  // The results of evaluate_service for one group, by index in lists that extend each other.
+  struct KnownSeries {
+    std::shared_ptr<const void> longest_size;
     uint32_t group = 0;
-  };
-  struct ServiceGroupHash {
-    size_t operator()(const ServiceGroup& key) const {
-      return ((uint64_t{key.service_hash.high} << 32) | key.service_hash.middle) + (key.group * 0x9e3779b97f4a7c15);
-    }
+    std::vector<uint32_t> series;
   };
 
   // Returns the times of `table` whose entries each lie in one bucket.
   TimeRanges select_times(const PartSummaryTable& table);
   // Returns an index into groups_, kRejected or kUndecided.
   uint32_t evaluate_profile(std::string_view profile_labels);
+  // Has kUndecided for the services that are new. It is empty if too many groups have one already.
+  std::span<uint32_t> find_known_series(const ServiceList& services, uint32_t group);
   // Returns a series or kRejected.
   uint32_t evaluate_service(std::string_view service, uint32_t group);
 
@@ -51,9 +48,9 @@ class SummaryCounter {
   const bool groups_by_service_ = std::ranges::count(scan_.labels.names, labels_.service_name) > 0;
   std::vector<const LabelPredicate*> service_predicates_;
   std::vector<const LabelPredicate*> profile_predicates_;
-  // Parts have nearly the same profiles and services, which these find by their hashes.
+  // Parts have nearly the same profiles and services.
   absl::flat_hash_map<BatchKey, uint32_t> profile_groups_;
-  absl::flat_hash_map<ServiceGroup, uint32_t, ServiceGroupHash> service_series_;
+  std::vector<KnownSeries> known_series_;
   absl::flat_hash_map<Group, uint32_t> group_indexes_;
   std::vector<Group> groups_;
   columnar::ByteBuffer key_;

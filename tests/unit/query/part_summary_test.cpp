@@ -94,6 +94,20 @@ TEST_P(PartSummaryTest, AWindowScansOnlyThePartsThatItCuts) {
   EXPECT_LT(row_count, 2 * kBlockRowCount);
 }
 
+TEST_P(PartSummaryTest, ServicesMayComeAndGo) {
+  for (const size_t service_count : {20, 1500, 3, 40}) {
+    std::vector<TestRow> rows(kBlockRowCount);
+    for (TestRow& row : rows) {
+      row = draw_row(kStartNs + random.draw_index(kBlockLengthNs));
+      row.service = fmt::format("s{}", service_count + random.draw_index(service_count));
+      row.level = "info";
+    }
+    shard.insert_rows(std::move(rows));
+    for (int index = 0; index < 4; ++index) check_status_scan();
+  }
+  check_scan(make_scan("{service!=`s21`}", {"service", "status"}, kStartNs, 1min, 5));
+}
+
 TEST_P(PartSummaryTest, DeletionsAndOtherTenantsDoNotUseTheSummary) {
   build_status_summaries();
   EXPECT_GT(check_status_scan("other"), 0);
