@@ -331,8 +331,7 @@ class CountJob : public ScanJob {
     if (!summary_labels_ || visible.mask || visible.part.is_remote() || !scope.blocks.contains(visible.part.blocks))
       return scan_scope(scope, counter, nullptr);
     const BatchKey key = summary_labels_->make_cache_key(visible.part.id);
-    const std::shared_ptr<const CachedSummary> cached = context_.caches->summaries.refresh_value(key);
-    if (cached && cached->table) {
+    if (const std::shared_ptr<const CachedSummary> cached = context_.caches->summaries.refresh_value(key)) {
       counter.set_scope(scope);
       std::vector<PartScope> remaining;
       for (const TimeRange range : counter.summaries->count_table(*cached->table))
@@ -340,8 +339,9 @@ class CountJob : public ScanJob {
       for (const PartScope& other : remaining) scan_scope(other, counter, nullptr);
       return;
     }
-    const std::shared_ptr<SummaryDemand> demand = cached ? cached->demand : std::make_shared<SummaryDemand>();
-    if (!cached) context_.caches->summaries.insert_value(key, {.demand = demand});
+    const std::shared_ptr<const CachedDemand> known = context_.caches->summary_demands.refresh_value(key);
+    const std::shared_ptr<SummaryDemand> demand = known ? known->demand : CachedDemand().demand;
+    if (!known) context_.caches->summary_demands.insert_value(key, {demand});
     demand->scan_count += is_new_part ? 1 : 0;
     std::unique_ptr<SummaryBuilder> builder = is_new_part && summary_cost_ns_ < kMaxSummaryCostNs
                                                   ? SummaryBuilder::start_builder(*summary_labels_, visible, demand)

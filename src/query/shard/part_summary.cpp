@@ -18,8 +18,8 @@ using columnar::get_slot_times;
 constexpr size_t kMaxLabelCount = 8;
 // A dashboard's refreshes read a part once or twice, and then continue from their cached results.
 constexpr uint32_t kMinScanCount = 3;
-// A table is started once the scans have cost about as much as it will. It is abandoned at a multiple of their cost,
-// and tried again when that has grown, so the failed attempts cost at most a constant multiple of the scans.
+// A table is started once the scans have cost about as much as it will, and is abandoned at a multiple of their cost.
+// After that, or after its eviction, their cost must grow by a factor, so the waste is at most a constant multiple.
 constexpr int64_t kBuildRowCostNs = 10;
 constexpr int64_t kMaxInitialCostNs = 2'000'000;
 constexpr int64_t kMaxCostFactor = 16;
@@ -177,8 +177,10 @@ SummaryBuilder::SummaryBuilder(const SummaryLabels& labels, const VisiblePart& p
   cell_times_ = {segment.min_timestamp_ns, segment.max_timestamp_ns};
   // Alias rows have the least timestamp.
   time_range_ = {std::max<int64_t>(summary.min_timestamp_ns, 0), summary.max_timestamp_ns};
-  if (summary.row_count - segment.row_count > kMaxOutlierCount || !is_window_cacheable(time_range_))
-    time_range_ = cell_times_;
+  if (summary.row_count - segment.row_count <= kMaxOutlierCount && is_window_cacheable(time_range_)) return;
+  // The rollups that count the other times need whole minutes.
+  time_range_ = cell_times_ = {get_slot_times(find_minute_slot(cell_times_.min_ns)).min_ns,
+                               get_slot_times(find_minute_slot(cell_times_.max_ns)).max_ns};
 }
 
 void SummaryBuilder::start_job(Slice& slice) {
@@ -228,10 +230,8 @@ bool SummaryBuilder::run_steps(Slice& slice) {
     PartSummaryTable table = make_table(slice.context);
     slice.add_cost(kEntryCostNs * table.entries.size());
     ResultCache<CachedSummary>& cache = slice.context.caches->summaries;
-    if (table.get_byte_count() <= cache.get_capacity_bytes() / kMaxCacheShare) {
+    if (table.get_byte_count() <= cache.get_capacity_bytes() / kMaxCacheShare)
       cache.insert_value(labels_.make_cache_key(part_.part.id), {std::move(table)});
-      return false;
-    }
   }
   demand_->required_cost_ns = kRetryCostFactor * std::max<int64_t>(demand_->cost_ns, kMaxInitialCostNs);
   return false;

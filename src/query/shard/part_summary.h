@@ -53,6 +53,13 @@ struct SummaryDemand {
   std::atomic<bool> is_building = false;
 };
 
+// It outlives the table, so tables that do not fit the cache together are built ever more rarely.
+struct CachedDemand {
+  static uint64_t get_byte_count() { return sizeof(SummaryDemand); }
+
+  std::shared_ptr<SummaryDemand> demand = std::make_shared<SummaryDemand>();
+};
+
 // It has one of its members.
 struct CachedSummary {
   uint64_t get_byte_count() const {
@@ -60,7 +67,6 @@ struct CachedSummary {
   }
 
   std::optional<PartSummaryTable> table;
-  std::shared_ptr<SummaryDemand> demand;
   std::shared_ptr<const ServiceList> services;  // Of the shard's last table.
 };
 

@@ -26,6 +26,7 @@
 namespace wintrail {
 
 struct CachedSummary;
+struct CachedDemand;
 
 // What all the queries of a node share.
 struct ScanCaches {
@@ -36,7 +37,8 @@ struct ScanCaches {
         lines(options.count_cache_bytes / 4),
         counts(options.count_cache_bytes / 8),
         windows(options.count_cache_bytes / 2),
-        summaries(options.index_cache_bytes / 2),
+        summaries(options.index_cache_bytes / 32 * 23),
+        summary_demands(options.index_cache_bytes / 32),
         large_granules(options.max_total_memory_bytes / 4) {}
 
   PartCache indexes;
@@ -46,6 +48,7 @@ struct ScanCaches {
   CountCache counts;
   ResultCache<CachedWindow> windows;
   ResultCache<CachedSummary> summaries;
+  ResultCache<CachedDemand> summary_demands;
   GranuleBudget large_granules;
   ResultCache<CachedAliases> aliases{CachedAliases::kCacheBytes};
 };

@@ -150,6 +150,28 @@ TEST_P(PartSummaryTest, RandomCountsGiveTheAnswerOfTheStages) {
   }
 }
 
+TEST(SummaryCacheTest, TablesThatDoNotFitTogetherAreNotBuiltAgainAndAgain) {
+  constexpr size_t kPartCount = 24;
+  constexpr size_t kRowCount = 600;
+  constexpr int kScanCount = 40;
+  TestShard shard({.index_cache_bytes = 300 << 10, .count_cache_bytes = 0});
+  for (size_t part = 0; part < kPartCount; ++part) {
+    std::vector<TestRow> rows(kRowCount);
+    for (int64_t index = 0; TestRow & row : rows) {
+      row = {
+          kStartNs + ++index, fmt::format("s{}", index % 30), "info", "text", {{"status", std::to_string(index / 30)}}};
+    }
+    shard.insert_rows(std::move(rows));
+  }
+  for (int index = 0; index < kScanCount; ++index) {
+    const CountScan scan{
+        fmt::format("{{}} | status != {}", index), {kStartNs, kStartNs + kMinuteNs}, 1h, 1h, {.names = {"service"}}};
+    EXPECT_TRUE(shard.run_scan(scan) == shard.compute_expected(scan));
+  }
+  // Three scans read every part, and the later ones only the fifth whose tables do not fit.
+  EXPECT_LT(shard.decoded_row_count, kScanCount * kPartCount * kRowCount * 3 / 10);
+}
+
 INSTANTIATE_TEST_SUITE_P(CountCache, PartSummaryTest, testing::Values(0, 48 << 20));
 
 }  // namespace
