@@ -126,6 +126,8 @@ The [manual](../README.md#documentation) describes the present.
 - [Ids that are typed as plain substrings](id-substrings.md)
 - [Searching for digits](digit-search.md)
 - [Answering new queries from stored counts](stored-rollups.md)
+- [Counts of all services that nobody has run before](part-summaries.md)
+- [Aggregations of one service on a full hour](one-service-aggregations.md)
 - [Word searches on a full hour](word-searches.md)
 - [Continuing a query from its last result](query-result-cache.md)
 - [Searching a busy service for a new word](query-template-cache.md) (superseded)

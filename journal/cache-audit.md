@@ -24,6 +24,7 @@ That found [one more bug](bugs/bug-counts-cached-despite-clock.md): three caches
 | Windows of counts, and row times | Shard, scan without its times, step, range, tenant, aliased services, label rules | History, first block, masks. The value has its buckets and its last block. |
 | Newest lines | Shard, query, rendering, tenant, aliased services, label rules | The same. The value has its time range. |
 | Granule counts | The scan and scope as above, part, granule, runs, first row | Only for rows of one bucket, without a mask, a selection of blocks or moved rows. Counts are recorded even if their bucket is skipped. |
+| Summaries of parts | Tenant, label rules, dialect, label names, part | Only for a local part without a mask, all of whose blocks are counted. Filters and times apply afterwards. |
 | Aliases | Shard, history, tenant's prefixes | The blocks that were read. It may hold deleted aliases, which only widens a scan. |
 | Decoded columns, accepted timestamps, rollup cells | Open part, granule, column or set of levels | The reader belongs to one file. |
 | Footers, index pages, histograms, id filters, tie gaps, rollup directories | Part, section | A histogram is selected by tenant after the lookup. |
