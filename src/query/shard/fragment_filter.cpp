@@ -200,7 +200,8 @@ FragmentFilter::CellMatches FragmentFilter::count_cell_rows(std::span<const Matc
     add_family_rows(line_masks[first->cell], {first, next}, totals[first->cell]);
   }
 
-  CellMatches result{Buffer<uint32_t>(cells.get_cell_count(), kUndecidedCount)};
+  CellMatches result{Buffer<uint32_t>(cells.get_cell_count())};
+  std::ranges::fill(result.row_counts.get_span(first_cell, cell_count), kUndecidedCount);
   for (const uint32_t service : services) {
     const uint32_t first = cells.cell_offsets[service];
     const uint32_t end = cells.cell_offsets[service + 1];

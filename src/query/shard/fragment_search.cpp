@@ -21,7 +21,7 @@ constexpr uint64_t kFragmentByteCostNs = 6;
 constexpr uint64_t kCachedEntryCostNs = 4;
 constexpr uint64_t kTextBytesPerNs = 2;
 // What ServiceEntries save a search for each entry of a rollup, and what they cost for each byte of its postings.
-constexpr uint64_t kUnindexedEntryCostNs = 10;
+constexpr uint64_t kUnindexedEntryCostNs = 25;
 constexpr uint64_t kPostingByteCostNs = 4;
 constexpr size_t kMinIndexedServiceCount = 4;
 // Bounds the memory of a job's matches, which take 7 bytes for each index.
@@ -128,7 +128,8 @@ std::shared_ptr<const ServiceEntries> FragmentSearch::load_service_entries(Slice
     }
     fragments.unindexed_search_count = 0;
     slice.add_cost(build_cost_ns);
-    entries = std::make_shared<const ServiceEntries>(fragments.directory, *load_postings(slice, part, entry), cells);
+    entries = std::make_shared<const ServiceEntries>(fragments.directory,
+                                                     *load_postings(slice, part, entry, /*may_insert=*/true), cells);
     cache.insert_service_entries(part.logged.id, entry, entries);
   }
   fragment_bytes_ += entries->estimate_memory_bytes();
@@ -136,10 +137,11 @@ std::shared_ptr<const ServiceEntries> FragmentSearch::load_service_entries(Slice
 }
 
 std::shared_ptr<const ByteBuffer> FragmentSearch::load_postings(Slice& slice, const ScannedPart& part,
-                                                                const RollupEntry& entry) {
+                                                                const RollupEntry& entry, bool may_insert) {
   FragmentCache& cache = slice.context.caches->fragments;
-  const bool uses_cache = !part.logged.is_remote() && (posting_bytes_ += entry.section_sizes[kPostingSection]) <=
-                                                          cache.get_max_query_posting_bytes();
+  const bool uses_cache =
+      may_insert && !part.logged.is_remote() &&
+      (posting_bytes_ += entry.section_sizes[kPostingSection]) <= cache.get_max_query_posting_bytes();
   if (auto cached = part.logged.is_remote() ? nullptr : cache.find_postings(part.logged.id, entry)) return cached;
   auto postings = std::make_shared<ByteBuffer>();
   entry.read_section(part.reader->get_file(), kPostingSection, *postings);
@@ -170,8 +172,9 @@ FragmentFilter::CellMatches FragmentSearch::count_cell_rows(Slice& slice, const 
       service_entries ? search_entries(slice, *cached, service_entries->list_entries(services[0]))
       : cached        ? search_entries(slice, *cached, std::views::iota(size_t{0}, cached->dictionary_indexes.size()))
                       : filter_.search_entries(*stored, slice.context.is_cancelled);
+  // Postings are cheap to read, and new memory is slow to get, so the first search of a rollup does not keep them.
   const std::shared_ptr<const ByteBuffer> postings =
-      entries.empty() ? std::make_shared<ByteBuffer>() : load_postings(slice, part, entry);
+      entries.empty() ? std::make_shared<ByteBuffer>() : load_postings(slice, part, entry, /*may_insert=*/!stored);
   return filter_.count_cell_rows(entries, cached ? cached->directory : stored->get_directory(), *postings, cells,
                                  services);
 }

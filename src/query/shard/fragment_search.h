@@ -45,7 +45,7 @@ class FragmentSearch {
                                                              const columnar::RollupCells& cells,
                                                              const CachedFragments& fragments);
   std::shared_ptr<const columnar::ByteBuffer> load_postings(Slice& slice, const ScannedPart& part,
-                                                            const columnar::RollupEntry& entry);
+                                                            const columnar::RollupEntry& entry, bool may_insert);
 
   const FragmentFilter filter_;
   // Of the cache, whichever query has inserted them.
