@@ -18,7 +18,7 @@ The draft is `9a4519bc` with a renewed profile. It has the fixes of clocks, cons
 
 No run lost or duplicated a line, gave a wrong answer, or failed a query. The draft's median is 4% lower, which lies within the range of 0.4.0. Runs with similar waits for the
 host differ by 2 to 4%. **The draft missed the limit for the newest lines in all three runs,** and its quietest run was 10 ms slower than that of 0.4.0, so the host does not explain
-that. The cause has not been looked for. The event markers, which every returned row now has, are a guess. The profile was trained on an overloaded machine.
+that. The event markers were a guess, but [a request takes the same CPU in both](word-searches.md#wrong-guesses). The profile was trained on an overloaded machine.
 
 ## Release 0.4.0 against 0.3.0
 
