@@ -22,13 +22,16 @@ A backlog of 1,000 parts and 330 MB of `nested` lines drained beside 50 newest-N
 
 | Merge results | Idle CPU | Drain | Newest-N median and p99, ms | Insert p99, ms |
 |---|--:|--:|--:|--:|
-| In the one budget, as before | 90%; 63% | 27 s; 30 s | 0.8, 7; 2.5, 18 | 30; 54 |
-| No budget | 77% | 7.4 s | 27, 63 | 138 |
-| The second budget | 6%; 59% | 27 s; 23 s | 5.4, 312; 5.7, 148 | 240; 183 |
+| In the one budget, as before | 74%; 80% | 28 s; 28 s | 1.0, 7.1; 1.0, 6.8 | 40; 38 |
+| No budget, with huge pages | 77% | 7.4 s | 27, 63 | 138 |
+| The second budget, with huge pages | 6%; 59% | 27 s; 23 s | 5.4, 312; 5.7, 148 | 240; 183 |
+| **The second budget** | 75%; 79% | 22 s; 23 s | 0.8, 16; 1.2, 11 | 46; 28 |
 
-The second budget removes the link's queue from the median. Its p99 is not explained; see the last section.
+Eight merges that start within a second touch 500 MB of new memory, and on this host the first touch of a huge page stalls a thread for 24 ms. Nodes no longer ask for huge pages. The run
+without a budget was not repeated without them, but it did fill the link.
 
 The tester's scripts: a writer of 45 MB/s has 13 to 72 unmerged parts, where it had 320 and rising. The modelled rebuild ends within 20 s, where no replica was active after 80 s.
+The script of 195,000 `nested` lines/s needs nine cores. On six it passed with up to 2.0 merge cores on one node, but the cores were saturated and inserts were refused, so it shows little.
 
 ## Cores
 
@@ -51,7 +54,7 @@ full. In 200 seeds the simulator started 50 concurrent merges and 10 of a helper
 | 520 MB, `--threads 1` | 39 MB/s | 76 MB/s | 0.61, 0, 0; 0.76, 0.55, 0.42 |
 
 Those runs preceded the second budget. In the first, the newest-N p99 during the drain was 7.8 ms before and 10.3 ms after, and the inserts' was 22 and 27 ms. The merging node's peak memory was
-683 and 738 MiB. On the slow link, where more merges wait for their copies, it rose from 330 to over 800 MiB.
+683 and 738 MiB. On the slow link, where more merges wait for their copies, it rose from 250 to 780 MiB.
 
 **A wrong step.** Concurrent results share a link, so a copy's timeout must start again while it makes progress. The first version of that logged the result at the timeout without any copy,
 because `stage_part` marks a proposal as staged even when it fails. Its own test found that before it landed.
@@ -73,7 +76,7 @@ or disk lacks the bytes. The second merge, which was not reached in 40 s, costs 
 ## What remains
 
 - **The seal is the serial step of one shard.** Beyond it, a service must be [widened](service-spread.md).
-- **The start of a drain raised the newest-N p99 to 148 and 312 ms** in two runs, on cores that all nodes shared. Up to eight merges then start within a second, and touch 400 MB of new memory. That was not traced.
+- The start of a drain raises the newest-N p99 from 7 to between 11 and 16 ms. Each running merge of `nested` lines takes about 70 MB.
 - A backlog without inserts shrinks no faster than `--send-bandwidth` carries its results to two peers, however fast the link is.
 - A node has 16 chunks of a rebuild in flight, which by calculation allows about 450 MB/s at a round trip of 30 ms. One part comes from one peer.
 - **The 6 s acknowledgement during a rebuild at full size is not explained.** We suspected the first replica's loading of an hour of keys. In the simulator, with 15 s of loading and absences of 0 to 21 s, the
