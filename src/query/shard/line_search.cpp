@@ -11,8 +11,8 @@
 namespace wintrail {
 namespace {
 
-// A search of all services that has read this many granules without a match consults rollups. Those cost more than
-// most searches do.
+// A search of all services or of a tiered part consults rollups only once it has read this many granules without a
+// match. They cost more than most such searches do.
 constexpr uint64_t kMinFailedGranuleCount = 8;
 constexpr size_t kMaxGroupGranuleCount = 32;
 // The reads of so many parts from the disk overlap.
@@ -319,8 +319,8 @@ void LineSearch::expand_segment(const Candidate& candidate, TimeRange time_range
 }
 
 bool LineSearch::prune_candidate(Candidate& candidate, GranuleScanner& scanner, RollupPruner& pruner) {
-  if (candidate.is_pruned || (!scanner.get_plan().services && failed_granule_count_ < kMinFailedGranuleCount))
-    return false;
+  const bool is_rollup_cheap = scanner.get_plan().services && !candidate.granule.part->logged.is_remote();
+  if (candidate.is_pruned || (!is_rollup_cheap && failed_granule_count_ < kMinFailedGranuleCount)) return false;
   const bool is_group = candidate.kind == Candidate::Kind::kGroup;
   const std::optional<TimeRange> times = pruner.find_possible_times(
       scanner, *candidate.granule.part, is_group ? std::span(candidate.group) : std::span(&candidate.granule.match, 1),

@@ -56,6 +56,10 @@ TEST_F(LogPruningTest, AGranuleWhoseMatchesAreOldIsNotDecoded) {
   EXPECT_LT(check_lines(shard, scan), rows.size());
   scan.limit = 2;
   EXPECT_GT(check_lines(shard, scan), rows.size());
+  // The rollups of a tiered part would take more requests than its granule.
+  scan.limit = 1;
+  shard.tier_parts({});
+  EXPECT_GT(check_lines(shard, scan), rows.size());
 }
 
 TEST_F(LogPruningTest, RandomPagesOfSkewedRowsEqualThoseOfTheStages) {
