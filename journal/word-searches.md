@@ -46,17 +46,20 @@ the node shares, and a query matches each entry of that dictionary at most once,
 | | Its reads | 103, 86 | 87, 68 |
 | The same for a sparse run that spans the start of the scan, from the cells alone | Reads for the newest lines; CPU showed no gain | 42, 46 | 40, 44 |
 | Test the bytes beside a template's literal with vectors | An IP address on 10M real lines | 2,950, 3,090 | 2,210, 2,000 |
-| Compare a substring's middle byte before `memcmp`, with the cache | Three words without case, there | 700, 865 | 641 |
+| | The same, at the end | 2,140, 2,640 | 1,710, 1,520 |
+| Compare a substring's middle byte before `memcmp`, with the cache | Three words without case, there; within the noise | 644, 718 | 656, 614 |
 
 On the full hour, with ingest and only these four kinds at their rates, `8788ccc4` and the result ran at the same time on the same cores, both without huge pages. In seconds 30 to 90 the workers took **74 ms a second before and 40 after**,
 and a request read 84 and 51 times. That includes the other changes of that hour to a request's path. The aim was 26. With four times the index cache, the reads stayed the same, so the hour fits the default, though barely: 73 MB were in use
 after 70 s, with the pages of parts that had been merged.
 
+Of Q1 to Q9 on 6M lines, Q6 fell from 4.2 to 1.0 ms, and none rose by more than 0.1 ms. On real logs only the address gained: the geometric mean of 14 queries was 392 and 473 ms before, and 420 and 387 after.
+
 ## Wrong guesses
 
 - **Event markers do not make newest-N slower.** On the same lines, with identical answers, 0.4.0 and a draft of 0.5.0 took 0.68, 0.61 and 0.66 ms against 0.58, 0.67 and 0.66 on the workers in unmerged parts, and 0.76 to 0.79 ms
   both in a merged one. The event loops, with the gateway's merging, took 0.30 to 0.44 ms in both. A p99 of 50 ms is a wait. The profiles show one: the first touch of a huge page stopped a thread for 30 to 40 ms.
-- **A cache can make the first search slower.** From empty caches a search of all services took 0.32 to 0.99 s against 0.19 to 0.76, and half of its samples cleared new pages. So the first search of a rollup no longer keeps its postings.
+- **A cache can make the first search slower.** From empty caches a search of all services took 0.32 to 0.99 s against 0.19 to 0.76, and half of its samples cleared new pages. So the first search of a rollup no longer keeps its postings. With that, and without huge pages, it takes 143, 136 and 103 ms against 133, 97 and 115, from files outside the page cache and without unmerged parts. The next word takes 32 to 40 ms against 55 to 73.
 - **`LineWords` first hashed only a word's first eight bytes and its size,** into one slot. `AbstractWorker` and `AbstractWriter` then replaced each other, and the list was as long as the text.
 
 ## What stands in the way
