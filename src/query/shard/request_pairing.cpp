@@ -28,7 +28,9 @@ Task<> RequestPairing::wait_for_next_request(ShardId shard, const ReadRequiremen
   arrivals.score -= kTimeoutPenalty;
   if (arrivals.score >= 0) co_return;
   arrivals.score = 0;
-  arrivals.suspension_end_time = now + kSuspensionTime;
+  // All nodes resume together, or a client that queries many shards would wait for each of them in turn.
+  arrivals.suspension_end_time =
+      runtime_.get_time() + kSuspensionPeriod - (Duration(runtime_.get_unix_time_ns()) % kSuspensionPeriod);
 }
 
 }  // namespace wintrail

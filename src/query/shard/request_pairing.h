@@ -17,7 +17,7 @@ class RequestPairing {
   // Requests a second. At this rate, four of five waits end before kMaxWaitTime.
   static constexpr double kMinRequestRate = 40;
   // A client that sends its next query only after an answer waits for kMaxWaitTime once in this time.
-  static constexpr Duration kSuspensionTime = 5s;
+  static constexpr Duration kSuspensionPeriod = 5s;
 
   explicit RequestPairing(Runtime& runtime) : runtime_(runtime) {}
 

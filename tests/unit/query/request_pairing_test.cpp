@@ -68,6 +68,22 @@ TEST_F(RequestPairingTest, SequentialClientRarelyWaits) {
   EXPECT_EQ(std::ranges::count(wait_times, 0s), 8998);
 }
 
+TEST_F(RequestPairingTest, SequentialClientWaitsForAllShardsAtOnce) {
+  const TimePoint start_time = clock.get_time();
+  int slow_query_count = 0;
+  for (uint32_t index = 0; clock.get_time() < start_time + 29s; ++index) {
+    // The shards become busy one after the other, in the first 4 s.
+    TaskGroup<Ok> query(clock);
+    for (uint32_t shard = 0; shard <= std::min(index / 200, 9U); ++shard)
+      query.spawn_task(yield_ok(run_request(ShardId(shard), kDeferrableRead)));
+    const TimePoint query_time = clock.get_time();
+    while (!query.empty()) clock.run_task(query.wait_for_result());
+    slow_query_count += query_time >= start_time + 4s && clock.get_time() > query_time ? 1 : 0;
+    clock.run_for(1ms);
+  }
+  EXPECT_EQ(slow_query_count, 5);
+}
+
 TEST(PairedQueryTest, CountWaitsForTheNextRequestAndSeesTheLinesOfItsStart) {
   TestCluster cluster;
   const ReadOptions options{.shard = ShardId(0)};
