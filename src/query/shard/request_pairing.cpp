@@ -14,20 +14,6 @@ Task<> RequestPairing::wait_for_next_request(ShardId shard, const ReadRequiremen
   ShardArrivals& arrivals = shards_[shard];
   const TimePoint now = runtime_.get_time();
   arrivals.request_rate.add_term(now, 1);
-  // For nodes with one replica only.
-  if (getenv("WINTRAIL_REQUEST_GROUPS")) {
-    static std::vector<Future<Ok>> waiters;
-    const auto release_waiters = [] {
-      for (auto& waiter : std::exchange(waiters, {})) waiter.set_value({});
-    };
-    if (requirement.urgency != ReadUrgency::kDeferrable || waiters.size() == 3) {
-      release_waiters();
-      co_return;
-    }
-    Future<Ok> released = waiters.emplace_back(runtime_);
-    if (!co_await released.wait_until(now + 60ms)) release_waiters();
-    co_return;
-  }
   if (const auto waiter = std::exchange(arrivals.waiter, std::nullopt); waiter && waiter->has_waiter()) {
     // The waiter resumes before the callback that starts the caller's probe.
     waiter->set_value({});
