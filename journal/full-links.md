@@ -70,7 +70,7 @@ A new writer is sent offers, on cold TCP connections. If those take nearly 250 m
 | A writer's reads of offered rows, which replaced the transfer grants; query results; refused bodies | They share the window, so the rule covers them. A refusal is now delayed only if the link is full. |
 | A writer's handover | It allows more time while this node's round trips are late, for any reason. That is unchanged (`is_late`). |
 | `GatewayHealth` and `QueryCredits` | They measure the event loop and the queries, and no ping. |
-| `MachineHealth` | It compares machines with their median, and no demotion makes a later sample slower. The two simulated scenarios demote nothing. **But the median starts at 1 ms, and moves by 1/64 for each sample.** In one cold start of three storage machines behind a late gateway, one was avoided for 10 s. Not changed. |
+| `MachineHealth` | It compares machines with their median, and no demotion makes a later sample slower. The two simulated scenarios demote nothing. **But the median starts at 1 ms, and moves by 1/64 for each sample.** In three of five cold starts behind a late gateway, one of three storage machines was avoided for 10 s. Not changed. |
 | The shards' `GuaranteedRate` | Kept, and not measured without. It exempts traffic, and throttles none. |
 
 ## What stands in the way

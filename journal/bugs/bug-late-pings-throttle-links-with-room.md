@@ -15,3 +15,19 @@ and its guaranteed rate could not rise. So the throttle disabled both of its exi
 | `slow-gateway-link` | Some never came | 1.6 s |
 | `late-cold-start` | Most never came | 1.9 s |
 | `late-gateway-loss`, which ends at 115 MB/s | Some never came | 1.3 s |
+
+**On real processes,** with TLS and a router that delays packets. The host was shared, and other runs used the same six cores.
+
+| Case | Longest acknowledgement before | After, in each run |
+|---|--:|--:|
+| Sites that are 30 ms apart | 26 s | 1.5, 1.3, 1.4 s |
+| A cold start at a late gateway | 29 to 31 s | 1.6, 1.5, 1.5 s |
+| A burst at a late gateway | 24 to 25 s | 1.4, 1.2, 1.5 s |
+| One of three late gateways dies | 21 to 26 s | 1.9, 2.4, **2.9 s** |
+| 77 and then 115 MB/s at one gateway, whose packets become 20 to 60 ms late | 15.8 s | 1.8, 1.9 s |
+| The same, late from its cold start | 3.0 s | **2.6, 2.6 s** |
+
+The 2.9 s were not traced. The last row is [the ramp of the credits](bug-cold-start-waits-for-credit.md).
+
+In one complete run each, `upload-flood` passed with a goodput of 50%, and failed with 37% before. `saturated-links` passed on both builds. Its p99 rose from 1.08 to 1.14 s, against a limit of 1.2 s;
+a link now counts as full 100 to 300 ms later.
