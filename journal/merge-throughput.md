@@ -31,7 +31,7 @@ Eight merges that start within a second touch 500 MB of new memory, and on this 
 without a budget was not repeated without them, but it did fill the link.
 
 The tester's scripts: a writer of 45 MB/s has 13 to 72 unmerged parts, where it had 320 and rising. The modelled rebuild ends within 20 s, where no replica was active after 80 s.
-The script of 195,000 `nested` lines/s needs nine cores. On six it passed with up to 2.0 merge cores on one node, but the cores were saturated and inserts were refused, so it shows little.
+The script of 195,000 `nested` lines/s needs nine cores. On six saturated ones it passed in two runs of five, with up to 2.0 merge cores on one node. The others had no verdict: parts grew, and no CPU time was idle.
 
 ## Cores
 
