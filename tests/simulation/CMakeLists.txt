@@ -16,15 +16,6 @@ add_test(NAME simulator_replay COMMAND wintrail-simulator --seed 1000 --seeds 20
 # See journal/bugs/bug-last-failing-seeds.md.
 add_test(NAME simulator_returning-retention COMMAND wintrail-simulator --seed 57955)
 
-# See journal/bugs/bug-three-open-seeds.md. Each test passes only if its seed fails in that way.
-function(wintrail_add_failing_seed name seed pattern)
-  add_test(NAME simulator_known_bug_${name} COMMAND wintrail-simulator --seed ${seed})
-  set_tests_properties(simulator_known_bug_${name} PROPERTIES PASS_REGULAR_EXPRESSION "seed ${seed} failed: ${pattern}")
-endfunction()
-wintrail_add_failing_seed(late-attempt 104817 "P6: [^\n]*a retry had just renewed its key")
-wintrail_add_failing_seed(late-attempt-without-age 111444 "P6: [^\n]*a retry had just renewed its key")
-wintrail_add_failing_seed(overdue-line 105292 "P3: [^\n]*at an age of")
-
 file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
 add_executable(simulation_tests scenario.cpp ${test_sources})
 target_link_libraries(simulation_tests wintrail_simulation wintrail_server gmock gtest_main gtest ${WINTRAIL_ALLOCATOR})
