@@ -31,6 +31,11 @@ unsigned count_needless_hash_bits(size_t entry_count, uint32_t format_version) {
   return kIdHashBits - std::clamp<unsigned>(std::bit_width(entry_count) + margin_bits, kMinHashBits, kIdHashBits);
 }
 
+size_t count_kept_granules(const IdSource& source, std::span<const uint32_t> granules) {
+  return std::ranges::count_if(granules,
+                               [&](uint32_t granule) { return source.granule_map[granule] != kDroppedGranule; });
+}
+
 // Ascending indexes into the granules of a segment.
 using GranuleSet = std::vector<uint16_t>;
 
@@ -79,9 +84,7 @@ void IdIndexWriter::copy_entries(std::span<const IdSource> sources, const std::f
   for (const bool has_short_hashes : {false, true}) {
     for (const IdSource& source : sources) {
       for (const IdSegment& segment : source.footer.id_segments) {
-        const size_t kept_count = std::ranges::count_if(
-            segment.granules, [&](uint32_t granule) { return source.granule_map[granule] != kDroppedGranule; });
-        if (kept_count == 0) continue;
+        if (count_kept_granules(source, segment.granules) == 0) continue;
         check_cancellation();
         const uint32_t version = std::min(source.footer.format_version, format_version_);
         if (has_short_hashes !=
@@ -91,22 +94,30 @@ void IdIndexWriter::copy_entries(std::span<const IdSource> sources, const std::f
           write_segment(0);
           min_dropped_bits_ = kExtraIdHashBits;
         }
-        copy_segment(source, segment, kept_count, check_cancellation);
+        // A source of a newer format version may have more granules than one segment here.
+        const size_t max_granule_count = get_id_segment_limits(format_version_).granule_count;
+        for (std::span remaining(segment.granules); !remaining.empty();) {
+          const std::span granules = remaining.first(std::min(remaining.size(), max_granule_count));
+          copy_segment(source, segment, granules, check_cancellation);
+          remaining = remaining.subspan(granules.size());
+        }
       }
     }
   }
 }
 
-void IdIndexWriter::copy_segment(const IdSource& source, const IdSegment& segment, size_t kept_count,
+void IdIndexWriter::copy_segment(const IdSource& source, const IdSegment& segment, std::span<const uint32_t> granules,
                                  const std::function<void()>& check_cancellation) {
   constexpr size_t kFullPageEntries = 1024;
+  const size_t kept_count = count_kept_granules(source, granules);
   make_room(kept_count, segment.page_bounds.size() * kFullPageEntries * kept_count / segment.granules.size());
 
-  Buffer<uint32_t> new_indexes;
-  for (const uint32_t source_granule : segment.granules) {
+  const Buffer<uint32_t> new_indexes(segment.granules.size(), kDroppedGranule);
+  for (const uint32_t& source_granule : granules) {
     const uint32_t granule = source.granule_map[source_granule];
-    new_indexes.push_back(granule == kDroppedGranule ? kDroppedGranule : granules_.size());
-    if (granule != kDroppedGranule) granules_.push_back(granule);
+    if (granule == kDroppedGranule) continue;
+    new_indexes[&source_granule - segment.granules.data()] = granules_.size();
+    granules_.push_back(granule);
   }
   are_copyable_.resize(granules_.size(), true);
   IdSegmentReader reader(source.file, source.footer.format_version);

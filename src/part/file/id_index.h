@@ -37,7 +37,8 @@ class IdIndexWriter {
   std::vector<IdSegment> finish();
 
  private:
-  void copy_segment(const IdSource& source, const IdSegment& segment, size_t kept_count,
+  // Copies the entries of `granules`, which is a subspan of those of `segment`.
+  void copy_segment(const IdSource& source, const IdSegment& segment, std::span<const uint32_t> granules,
                     const std::function<void()>& check_cancellation);
   // Writes the current segment unless it has room for so many more.
   void make_room(size_t granule_count, size_t entry_count);

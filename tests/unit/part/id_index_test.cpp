@@ -143,6 +143,22 @@ TEST(IdIndex, SegmentEndsAtItsGranuleLimit) {
   check_index(file, expected);
 }
 
+// A replica whose cluster map predates the raise of the format merges parts of version 4 into one of version 3.
+TEST(IdIndex, CopyIntoAnOlderFormatKeepsThatFormatsGranuleLimit) {
+  constexpr uint32_t kGranuleCount = 9000;
+  TokenGranules expected;
+  const IndexFile file = write_distinct_tokens(kLongIdHashFormatVersion, {0, kGranuleCount}, 1, expected);
+  ASSERT_EQ(file.footer.id_segments.size(), 1);
+  std::vector<uint32_t> granule_map(kGranuleCount);
+  std::iota(granule_map.begin(), granule_map.end(), 0);
+  const IndexFile copy =
+      copy_indexes(kRollupFormatVersion, std::array{IdSource{*file.input, file.footer, granule_map}});
+  // read_footer refuses a larger segment.
+  for (const IdSegment& segment : copy.footer.id_segments)
+    EXPECT_LE(segment.granules.size(), get_id_segment_limits(kRollupFormatVersion).granule_count);
+  check_index(copy, expected);
+}
+
 TEST(IdIndex, MovedEntriesOfOlderFormatsKeepASegmentOfTheirOwn) {
   TokenGranules expected;
   std::vector<uint32_t> granule_map(40);
