@@ -53,6 +53,10 @@ AllocatorStatistics read_allocator_statistics() {
   return {.live_bytes = read_statistic("stats.allocated"), .free_bytes = free_page_count * sysconf(_SC_PAGESIZE)};
 }
 
+uint64_t compute_max_free_bytes(Duration cpu_time) {
+  return std::min(kMaxFreeBytes, kKeptBytesPerCpuSecond * (cpu_time / 1ms) / (1s / 1ms));
+}
+
 Task<> release_free_memory(Runtime& runtime, Duration phase) {
   TimePoint purge_time = runtime.get_time() + kPurgeInterval;
   std::clock_t clock_ticks = std::clock();
@@ -65,8 +69,7 @@ Task<> release_free_memory(Runtime& runtime, Duration phase) {
     if (runtime.get_time() >= purge_time) {
       purge_time = runtime.get_time() + kPurgeInterval;
       const std::clock_t previous_ticks = std::exchange(clock_ticks, std::clock());
-      max_free_bytes =
-          std::min(kMaxFreeBytes, kKeptBytesPerCpuSecond * (clock_ticks - previous_ticks) / CLOCKS_PER_SEC);
+      max_free_bytes = compute_max_free_bytes(Duration(1s) / CLOCKS_PER_SEC * (clock_ticks - previous_ticks));
     }
     // jemalloc's statistics take its locks, so a small node does not read them, and the event loop never does.
     if (resident_bytes <= max_free_bytes) continue;

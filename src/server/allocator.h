@@ -15,6 +15,9 @@ uint64_t read_resident_bytes();
 // Takes jemalloc's locks, so it is for worker threads.
 AllocatorStatistics read_allocator_statistics();
 
+// The free pages that a node keeps after a purge interval in which it used `cpu_time`.
+uint64_t compute_max_free_bytes(Duration cpu_time);
+
 // Returns jemalloc's free pages to the kernel periodically while the node is quiet, and whenever there are many,
 // because main.cpp turns off its own gradual release. Never finishes, unless the program uses another allocator.
 // For `phase`, see ClusterDirectory::get_tick_phase.
