@@ -1,6 +1,7 @@
 #include "shard_state/seal_policy.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace wintrail {
 namespace {
@@ -21,11 +22,18 @@ constexpr int kIntervalsPerResendSeal = 2;
 
 // More periods make more calls; fewer add latency when clocks disagree or a flush is late.
 constexpr int kFlushesPerInterval = 20;
-// Coprime with kFlushesPerInterval, so that consecutive nodes use every phase and stay apart.
-constexpr int kFlushesBetweenNodes = 3;
-// How long before the last flush most pieces are sent. Gateways take turns, which spreads the writer's burst.
-constexpr int kMinEarlyFlushPeriods = 2;
-constexpr int kEarlyFlushPhaseCount = 3;
+int64_t read_setting(const char* name, int64_t default_value) {
+  const char* text = std::getenv(name);
+  return text == nullptr ? default_value : std::atoi(text);
+}
+
+// The defaults are the staggered schedule.
+const int64_t kSealPhaseCount = read_setting("WINTRAIL_SEAL_PHASES", 20);
+const int64_t kFlushesBetweenNodes = read_setting("WINTRAIL_SEAL_SPACING", 3);
+const int64_t kMinEarlyFlushPeriods = read_setting("WINTRAIL_EARLY_FLUSH_PERIODS", 2);
+const int64_t kEarlyFlushPhaseCount = read_setting("WINTRAIL_EARLY_FLUSH_PHASES", 3);
+// Repeats the early flush throughout the interval.
+const bool kIsEarlyFlushRepeated = read_setting("WINTRAIL_EARLY_FLUSH_REPEATED", 0) != 0;
 
 Duration get_time_to_next_multiple(Duration time, Duration period) {
   return period - (((time % period) + period) % period);
@@ -47,14 +55,17 @@ Duration SealSchedule::get_sparse_flush_delay(int64_t unix_time_ns, NodeId gatew
   const Duration period = get_flush_period();
   const Duration delay = get_flush_delay(unix_time_ns);
   const int64_t remaining_count = get_seal_delay(unix_time_ns + delay.count(), writer) / period;
-  const int64_t early_count = kMinEarlyFlushPeriods + (gateway.value % kEarlyFlushPhaseCount);
+  const int64_t turn = gateway.value + (kSealPhaseCount == kFlushesPerInterval ? 0 : writer.value / kSealPhaseCount);
+  const int64_t early_count = kMinEarlyFlushPeriods + (turn % kEarlyFlushPhaseCount);
+  if (kIsEarlyFlushRepeated && remaining_count >= early_count)
+    return delay + (period * ((remaining_count - early_count) % kEarlyFlushPhaseCount));
   return delay + (period * (remaining_count - (remaining_count >= early_count ? early_count : 0)));
 }
 
 Duration SealSchedule::get_seal_delay(int64_t unix_time_ns, NodeId writer) const {
   const Duration period = get_flush_period();
   // Half a period lets a flush reach the writer.
-  const Duration phase = (period * (writer.value % kFlushesPerInterval) * kFlushesBetweenNodes) + (period / 2);
+  const Duration phase = (period * (writer.value % kSealPhaseCount) * kFlushesBetweenNodes) + (period / 2);
   return get_time_to_next_multiple(Duration(unix_time_ns) - phase, get_cycle_time());
 }
 
