@@ -127,3 +127,9 @@ the new demotions make the remaining gateways push their clients at each other. 
 The first status after the bootstrap also said that the store had lost data, for a few seconds. A replica had read the cluster map before its shard's log existed. That is fixed.
 
 **The run of 600 shards was not made.** Its condition was a prediction that it meets the limits. One host gives an acknowledgement p99 of 1.1 to 2.6 s at 600 shards and 1.7 times the CPU for a line, and these machines give 1.39 s at 60, and 113 ms for newest-N.
+
+## Seal phases on a quarter of the size
+
+The question, which one host cannot answer because its 60 writers share cores and have no links: does one common seal phase, or a few adjacent ones, shorten acknowledgements on separate machines without lengthening
+their slowest 1% or that of the newest lines? A quarter of the main job is the smallest cluster that has a gateway in each site at its full rate, and enough shards for a batch to wait for the last of many.
+[seal-phases.md](seal-phases.md) has the answer.
