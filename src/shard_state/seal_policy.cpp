@@ -32,6 +32,7 @@ const int64_t kSealPhaseCount = read_setting("WINTRAIL_SEAL_PHASES", 20);
 const int64_t kFlushesBetweenNodes = read_setting("WINTRAIL_SEAL_SPACING", 3);
 const int64_t kMinEarlyFlushPeriods = read_setting("WINTRAIL_EARLY_FLUSH_PERIODS", 2);
 const int64_t kEarlyFlushPhaseCount = read_setting("WINTRAIL_EARLY_FLUSH_PHASES", 3);
+const int64_t kFlushLeadPercent = read_setting("WINTRAIL_FLUSH_LEAD_PERCENT", 50);
 // Repeats the early flush throughout the interval.
 const bool kIsEarlyFlushRepeated = read_setting("WINTRAIL_EARLY_FLUSH_REPEATED", 0) != 0;
 
@@ -65,7 +66,8 @@ Duration SealSchedule::get_sparse_flush_delay(int64_t unix_time_ns, NodeId gatew
 Duration SealSchedule::get_seal_delay(int64_t unix_time_ns, NodeId writer) const {
   const Duration period = get_flush_period();
   // Half a period lets a flush reach the writer.
-  const Duration phase = (period * (writer.value % kSealPhaseCount) * kFlushesBetweenNodes) + (period / 2);
+  const Duration phase =
+      (period * (writer.value % kSealPhaseCount) * kFlushesBetweenNodes) + (period * kFlushLeadPercent / 100);
   return get_time_to_next_multiple(Duration(unix_time_ns) - phase, get_cycle_time());
 }
 
