@@ -30,7 +30,6 @@ PieceOutbox::PieceOutbox(NodeEnvironment environment, Duration part_interval, Du
     : environment_(environment),
       part_interval_(part_interval),
       max_sharing_age_(get_assumed_retry_age(deduplication_time) + get_retry_age_margin(deduplication_time)),
-      schedule_(part_interval),
       client_(environment, part_interval, deduplication_time, outcomes) {}
 
 PieceOutbox::~PieceOutbox() {
@@ -142,14 +141,15 @@ Duration PieceOutbox::select_flush_delay(const PieceMessage& message, bool is_se
   const bool may_seal_early =
       (is_sender_waiting || was_idle) && client_.count_open_calls(message.writer) < kMaxImmediateCallCount;
   if (message.is_resent || may_seal_early) return 0s;
+  const SealSchedule schedule = client_.get_seal_schedule();
   // An offer holds its clients' credit until it is read.
-  if (message.offer_flow) return schedule_.get_flush_delay(environment_.runtime.get_unix_time_ns());
+  if (message.offer_flow) return schedule.get_flush_delay(environment_.runtime.get_unix_time_ns());
   const Duration delay =
-      schedule_.get_sparse_flush_delay(client_.predict_arrival_time(message.writer), environment_.node, message.writer);
+      schedule.get_sparse_flush_delay(client_.predict_arrival_time(message.writer), environment_.node, message.writer);
   if (!client_.is_cluster_busy(message.start_time)) return delay;
   // On busy links a large flush is a burst, and may miss the seal after its pieces have waited for most of an interval.
-  return std::min(delay, schedule_.get_flush_delay(environment_.runtime.get_unix_time_ns()) +
-                             (kBusyHoldPeriods * schedule_.get_flush_period()));
+  return std::min(delay, schedule.get_flush_delay(environment_.runtime.get_unix_time_ns()) +
+                             (kBusyHoldPeriods * schedule.get_flush_period()));
 }
 
 void PieceOutbox::flush_message(MessageKey key) {

@@ -9,7 +9,6 @@
 #include <absl/container/node_hash_map.h>
 
 #include "ingest/writer_client.h"
-#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 
@@ -72,7 +71,6 @@ class PieceOutbox {
   Duration part_interval_;
   // The pieces of a batch share the age of the oldest, so an older one travels alone.
   Duration max_sharing_age_;
-  SealSchedule schedule_;
   absl::node_hash_map<MessageKey, HeldMessage> held_messages_;
   absl::flat_hash_map<NodeId, TimePoint> last_flush_times_;
   std::vector<ShardTraffic> shard_traffic_;  // Indexed by shard.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "shard_state/seal_policy.h"
-
 namespace wintrail {
 namespace {
 
@@ -79,9 +77,13 @@ TransferMode WriterClient::select_transfer_mode(NodeId writer, const OutgoingPie
   return TransferMode::kPush;
 }
 
+SealSchedule WriterClient::get_seal_schedule() const {
+  return {part_interval_, select_seal_phases(environment_.directory.get_map()->has_newest_format())};
+}
+
 // Whole periods keep the flushes for all writers on the same timer ticks.
 int64_t WriterClient::predict_arrival_time(NodeId writer) {
-  const Duration period = SealSchedule(part_interval_).get_flush_period();
+  const Duration period = get_seal_schedule().get_flush_period();
   const Duration offset = get_writer(writer).arrival_offset;
   return environment_.runtime.get_unix_time_ns() + (offset - get_centered_remainder(offset, period)).count();
 }
@@ -92,7 +94,7 @@ void WriterClient::record_arrival(NodeId writer, TimePoint send_time, int64_t ar
       Duration(arrival_unix_time_ns - runtime.get_unix_time_ns()) + (runtime.get_time() - send_time);
   Duration& estimate = get_writer(writer).arrival_offset;
   // Only the phase matters. Small steps keep a pause from shifting the flushes.
-  const SealSchedule schedule(part_interval_);
+  const SealSchedule schedule = get_seal_schedule();
   const Duration error = get_centered_remainder(offset - estimate, schedule.get_cycle_time());
   const Duration max_step = schedule.get_flush_period() / 2;
   estimate += std::clamp(error / 2, -max_step, max_step);
@@ -203,8 +205,7 @@ Task<Result<InsertPiecesReply>> WriterClient::start_call(InsertCallId id, Call& 
     for (PendingBatch& pending : message.batches) request.batches.push_back(std::move(pending.batch));
     // Heartbeats until the seal would be a third of a large cluster's packets. See journal/large-clusters.md.
     if (!message.is_resent) {
-      options.reply_delay =
-          SealSchedule(part_interval_).get_seal_delay(predict_arrival_time(message.writer), message.writer);
+      options.reply_delay = get_seal_schedule().get_seal_delay(predict_arrival_time(message.writer), message.writer);
     }
   }
   // Only the connection keeps pushed rows, until it has written them.

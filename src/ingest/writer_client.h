@@ -11,6 +11,7 @@
 #include "flow_control/request_outcomes.h"
 #include "ingest/outgoing_batch.h"
 #include "ingest/preceding_blocks.h"
+#include "shard_state/seal_policy.h"
 
 namespace wintrail {
 
@@ -72,6 +73,7 @@ class WriterClient {
   // The credit of a pushed piece returns when its message is answered.
   TransferMode select_transfer_mode(NodeId writer, const OutgoingPiece& piece, TimePoint now);
   size_t count_open_calls(NodeId writer) { return get_writer(writer).open_call_count; }
+  SealSchedule get_seal_schedule() const;
   // What the wall clock of `writer` will show when a message that is sent now arrives, to within a flush period.
   int64_t predict_arrival_time(NodeId writer);
   // True for a while after any writer was congested or late.

@@ -1,7 +1,6 @@
 #include "shard_state/seal_policy.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace wintrail {
 namespace {
@@ -22,19 +21,14 @@ constexpr int kIntervalsPerResendSeal = 2;
 
 // More periods make more calls; fewer add latency when clocks disagree or a flush is late.
 constexpr int kFlushesPerInterval = 20;
-int64_t read_setting(const char* name, int64_t default_value) {
-  const char* text = std::getenv(name);
-  return text == nullptr ? default_value : std::atoi(text);
-}
-
-// The defaults are the staggered schedule.
-const int64_t kSealPhaseCount = read_setting("WINTRAIL_SEAL_PHASES", 20);
-const int64_t kFlushesBetweenNodes = read_setting("WINTRAIL_SEAL_SPACING", 3);
-const int64_t kMinEarlyFlushPeriods = read_setting("WINTRAIL_EARLY_FLUSH_PERIODS", 2);
-const int64_t kEarlyFlushPhaseCount = read_setting("WINTRAIL_EARLY_FLUSH_PHASES", 3);
-const int64_t kFlushLeadPercent = read_setting("WINTRAIL_FLUSH_LEAD_PERCENT", 50);
-// Repeats the early flush throughout the interval.
-const bool kIsEarlyFlushRepeated = read_setting("WINTRAIL_EARLY_FLUSH_REPEATED", 0) != 0;
+// A batch waits for the last of its shards, so the phases are adjacent. Fewer would send all last flushes, parts and
+// appends at once. Coprime with the usual three nodes of a machine, whose writers thus use every phase.
+constexpr int kSealPhaseCount = 4;
+// Release 0.4.0 spreads its phases over the whole interval.
+constexpr int kFlushesBetweenStaggeredPhases = 3;
+// How long before the last flush most pieces are sent. Taking turns spreads the bursts at both ends.
+constexpr int kMinEarlyFlushPeriods = 2;
+constexpr int kEarlyFlushPhaseCount = 3;
 
 Duration get_time_to_next_multiple(Duration time, Duration period) {
   return period - (((time % period) + period) % period);
@@ -56,18 +50,18 @@ Duration SealSchedule::get_sparse_flush_delay(int64_t unix_time_ns, NodeId gatew
   const Duration period = get_flush_period();
   const Duration delay = get_flush_delay(unix_time_ns);
   const int64_t remaining_count = get_seal_delay(unix_time_ns + delay.count(), writer) / period;
-  const int64_t turn = gateway.value + (kSealPhaseCount == kFlushesPerInterval ? 0 : writer.value / kSealPhaseCount);
+  const uint32_t turn = gateway.value + (writer.value / kSealPhaseCount);
   const int64_t early_count = kMinEarlyFlushPeriods + (turn % kEarlyFlushPhaseCount);
-  if (kIsEarlyFlushRepeated && remaining_count >= early_count)
-    return delay + (period * ((remaining_count - early_count) % kEarlyFlushPhaseCount));
   return delay + (period * (remaining_count - (remaining_count >= early_count ? early_count : 0)));
 }
 
 Duration SealSchedule::get_seal_delay(int64_t unix_time_ns, NodeId writer) const {
   const Duration period = get_flush_period();
+  const int64_t period_count = phases_ == SealPhases::kAdjacent
+                                   ? writer.value % kSealPhaseCount
+                                   : (writer.value % kFlushesPerInterval) * kFlushesBetweenStaggeredPhases;
   // Half a period lets a flush reach the writer.
-  const Duration phase =
-      (period * (writer.value % kSealPhaseCount) * kFlushesBetweenNodes) + (period * kFlushLeadPercent / 100);
+  const Duration phase = (period * period_count) + (period / 2);
   return get_time_to_next_multiple(Duration(unix_time_ns) - phase, get_cycle_time());
 }
 

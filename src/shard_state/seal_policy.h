@@ -18,12 +18,19 @@ inline constexpr size_t kRefusalPartCount = 100'000;
 // Buffered rows at which a part is sealed at once, which bounds the time and memory of one seal.
 inline constexpr uint64_t kFullBufferBytes = uint64_t{16} << 20;
 
+enum class SealPhases : uint8_t { kAdjacent, kStaggered };
+
+// Gateways and writers must agree on the phases, so those of release 0.4.0 stay while it may be a member.
+inline SealPhases select_seal_phases(bool has_newest_format) {
+  return has_newest_format ? SealPhases::kAdjacent : SealPhases::kStaggered;
+}
+
 // Regular seals and the flushes of busy gateways follow the wall clock, so that a flush arrives just before a seal.
-// Each node has its own phase: its shards seal together and share a request to the store, while the nodes take turns.
-// A gateway follows each writer's clock. An error costs latency, never correctness.
+// Each node has one of a few phases: its shards seal together and share a request to the store. A gateway follows each
+// writer's clock. An error costs latency, never correctness. See journal/seal-phases.md.
 class SealSchedule {
  public:
-  explicit SealSchedule(Duration part_interval) : part_interval_(part_interval) {}
+  SealSchedule(Duration part_interval, SealPhases phases) : part_interval_(part_interval), phases_(phases) {}
 
   // These return the time from `unix_time_ns` to the next such event.
   Duration get_flush_delay(int64_t unix_time_ns) const;
@@ -37,6 +44,7 @@ class SealSchedule {
 
  private:
   Duration part_interval_;
+  SealPhases phases_;
 };
 
 // A node's share of the early seals that the whole cluster may make for waiting senders and late pieces. It is a token

@@ -125,9 +125,9 @@ void Inserter::buffer_batches(const Arrival& arrival, const std::shared_ptr<Subm
   const bool is_reserved =
       !submission->reservations.empty() || reserve_bytes(submission->reservations, service_hash, total_bytes);
   const TimePoint now = context.get_time();
-  const TimePoint regular_seal_time =
-      now +
-      SealSchedule(context.options.part_interval).get_seal_delay(context.runtime.get_unix_time_ns(), context.node);
+  const SealSchedule schedule(context.options.part_interval,
+                              select_seal_phases(context.directory.get_map()->has_newest_format()));
+  const TimePoint regular_seal_time = now + schedule.get_seal_delay(context.runtime.get_unix_time_ns(), context.node);
   for (const uint32_t index : arrival.batch_indexes) {
     ShardBatch& batch = arrival.batches[index];
     if (const Status routing = check_routing(batch); !routing) {

@@ -199,8 +199,17 @@ TEST(EarlySealBudget, GivesAllNodesTogetherFifteenSealsASecond) {
   }
 }
 
-TEST(SealSchedule, NodesSealInTurnShortlyAfterAFlush) {
-  const SealSchedule schedule(1s);
+TEST(SealSchedule, AllNodesSealWithinThreeFlushPeriods) {
+  const SealSchedule schedule(1s, select_seal_phases(/*has_newest_format=*/true));
+  std::map<Duration, int> writer_counts;
+  // The first of three nodes on each machine.
+  for (NodeId node; node.value < 180; node = node + 3) ++writer_counts[schedule.get_seal_delay(0, node)];
+  EXPECT_EQ(writer_counts, (std::map<Duration, int>{{25ms, 15}, {75ms, 15}, {125ms, 15}, {175ms, 15}}));
+}
+
+TEST(SealSchedule, NodesSealInTurnBesideThePreviousRelease) {
+  const SealSchedule schedule(1s, select_seal_phases(/*has_newest_format=*/false));
+  EXPECT_EQ(schedule.get_seal_delay(0, NodeId(5)), 775ms);
   for (const int64_t now_ns : {int64_t{-7}, int64_t{0}, int64_t{1'800'000'000'123'456'789}}) {
     std::set<Duration> delays;
     for (NodeId node; node.value < 20; node = node + 1) {
@@ -215,11 +224,11 @@ TEST(SealSchedule, NodesSealInTurnShortlyAfterAFlush) {
 }
 
 TEST(SealSchedule, GatewaysFlushInTurnAndAgainJustBeforeTheSeal) {
-  const SealSchedule schedule(1s);
+  const SealSchedule schedule(1s, SealPhases::kAdjacent);
   for (NodeId writer; writer.value < 20; writer = writer + 1) {
     for (NodeId gateway; gateway.value < 6; gateway = gateway + 1) {
       int64_t now_ns = schedule.get_seal_delay(0, writer).count();
-      const Duration early_lead = 125ms + (50ms * (gateway.value % 3));
+      const Duration early_lead = 125ms + (50ms * ((gateway.value + (writer.value / 4)) % 3));
       for (const Duration expected_lead : {early_lead, Duration(25ms), early_lead}) {
         now_ns += schedule.get_sparse_flush_delay(now_ns, gateway, writer).count();
         EXPECT_EQ(schedule.get_seal_delay(now_ns, writer), expected_lead);
