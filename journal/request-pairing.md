@@ -20,7 +20,7 @@ Without the delay, `8788ccc4` took 4.4 wake-ups and 19 system calls of storage l
 | The gateway asks a second replica for its head | Not built. It saves a round trip, but moves a request and a reply from the replica to the gateway, where they cost as much. The gateway would have to judge forks and replica sets. |
 | Run cheap scans on the event loop | Not built. Any scan may wait for the disk, and a repeated request already needs no worker. |
 | Cache plans on the replicas | Not built. Starting a job took 4% of a storage node's time, and a node sees each id lookup once. |
-| **A request that is not urgent waits for the shard's next request** | **Chosen.** |
+| A request that is not urgent waits for the shard's next request | Built, and [removed](#why-the-pairs-were-removed). |
 | **A scan's result does not wake the loop while the probe is in flight** | **Chosen.** |
 | Up to four requests wait together, for up to 60 ms | [Measured](#larger-groups), and removed. |
 
@@ -67,7 +67,15 @@ The commit "Experiment: let four requests share a probe" has the variant.
 No partner arrives for such a client, so it would get 25 answers a second. A shard therefore pairs only from 40 requests a second, and stops once over a quarter of its waits time out. All shards
 try again at the same multiple of 5 s on the wall clock. Otherwise a client that queries 60 shards could wait for each of them in turn.
 
+## Why the pairs were removed
+
+An independent tester (a model) ran one client that sent cheap counts one after another. Alone it got 1,113 answers a second. Beside a second client that sent a query every 30 ms, it got 40. Each of its requests waited
+for the other client's next one, which came within the 40 ms, so no wait timed out and the pairing was never suspended. The guess above, that pairs cost at most one concurrent query, was wrong by a factor of 25, and any tenant could cause it.
+
+The tester proposed to sample the unpaired rate now and then. That would be a third rule for a deliberate delay, which saves about 0.5 of the main job's 20 cores. So the pairs are gone, and the sections above describe
+the commits up to "Remove the pairing of shard requests". The deferred results and the earlier hedges stay.
+
 ## What stands in the way
 
-- **The cost follows the messages.** By the table, a probe costs both loops about 125 µs, and the request with its reply as much. Each is two sends and two receives with TLS on cold caches. Over half of the probes remain.
+- **The cost follows the messages.** By the table, a probe costs both loops about 125 µs, and the request with its reply as much. Each is two sends and two receives with TLS on cold caches. Nearly every request still has its own probe.
 - **A gateway sends and receives once for each shard.** Where each node has one replica, no two requests of a query share a message.

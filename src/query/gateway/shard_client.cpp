@@ -123,9 +123,6 @@ Task<Result<ShardQueryReply>> ShardClient::query_shard(ShardQueryRequest request
   }
   const bool is_urgent =
       request.count_scans.empty() && !is_bulk_request(request) && shard_count <= kMaxUrgentShardCount;
-  // The rounds of a long response follow each other, so a wait would slow each of them.
-  if (!is_urgent && !is_bulk_request(request) && !is_continuation)
-    request.requirement.urgency = ReadUrgency::kDeferrable;
   const TimePoint retry_deadline =
       context_.runtime.get_time() + (options.allows_partial ? kPartialRetryPeriod : kRetryPeriod);
   for (Duration backoff = kMinOverloadBackoff;;) {

@@ -213,7 +213,6 @@ Task<Result<ShardQueryReply>> ShardServer::serve_query(ShardQueryRequest request
     if (is_first_copy) running_requests_.erase(id);
   };
   ++context_.statistics.shard_query_count;
-  co_await pairing_.wait_for_next_request(request.shard, request.requirement);
 
   for (bool may_restart = true;; may_restart = false) {
     // The freshness check takes a round trip, and nearly always confirms the present snapshot. So its scan starts now.

@@ -13,7 +13,6 @@
 #include "query/shard/leased_snapshots.h"
 #include "query/shard/query_queue.h"
 #include "query/shard/reply_cache.h"
-#include "query/shard/request_pairing.h"
 #include "query/shard/scan_job.h"
 #include "runtime/async.h"
 
@@ -111,7 +110,6 @@ class ShardServer {
   std::shared_ptr<ScanCaches> caches_;
   ReplyCache replies_{context_.options.count_cache_bytes / 8};
   QueryQueue queue_;
-  RequestPairing pairing_{context_.runtime};
   LeasedSnapshots leases_{context_.runtime, [this](ShardId shard) { return has_replica(shard); }};
   // The requests that scan during their freshness check, and those that wait only for their scan.
   size_t unverified_scan_count_ = 0;

@@ -97,8 +97,6 @@ enum class ReadPurpose : uint8_t {
 // Affects only the timing and the cost of the freshness check. The values are part of the wire format.
 enum class ReadUrgency : uint8_t {
   kNormal,
-  // The read may wait for another one, with which it shares its probe. See RequestPairing.
-  kDeferrable,
   // Another replica is late with this read and may be the preferred peer, so the probe asks all peers at once.
   kHedge,
 };
