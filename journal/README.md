@@ -163,6 +163,7 @@ The [manual](../README.md#documentation) describes the present.
 - [Encoding peer messages](message-encoding.md)
 - [Waking fewer threads](wake-ups.md)
 - [The messages and wake-ups of a node with one replica](node-wake-ups.md)
+- [The phases of the seals](seal-phases.md)
 - [Sharing freshness probes between requests](request-pairing.md)
 - [TLS handshakes and the event loop](tls-handshakes.md)
 - [The cost of TLS records](tls-records.md)

@@ -159,3 +159,16 @@ Neither the main job on one host nor a full hour was run with both settings.
 | Time a first write, and turn huge pages off if it is slow | Not built. A recycled page passes that test. |
 
 `wintrail-bench` still asks for huge pages for its growing ledger, so its own faults are part of the latencies that it reports.
+
+## Huge pages on separate machines and on one host
+
+The machines and the load are those of [the seals' phases](seal-phases.md). The two settings alternated.
+
+| | `thp:always` | The kernel's default |
+|---|---|---|
+| Separate machines: cores of storage nodes and gateways | 3.9, 4.4 | 4.3, 4.6, 4.0 |
+| There, newest-N p99, ms | 64, 172 | 104, 307, 88 |
+| One host: thousand lines per CPU-second | **138**, 200, 212 | 182, 183, 189 |
+| There, newest-N p99, ms | **541**, 52, 60 | 90, 70, 52 |
+
+The separate machines' figures follow their stolen time, and do not rank the two. On one host, huge pages gain a tenth once the host backs the guest's memory. The bold run was the first on a new virtual machine.
