@@ -36,7 +36,7 @@ or gave the last one 40 ms instead of 22. They had larger messages and no delay 
 
 **The guess was mostly wrong.** A commit takes 80 ms on average, but a batch waits for the slowest of 15, and that is what the stolen time lengthens.
 
-In six of these and the [runs on huge pages](allocator.md#huge-pages-on-separate-machines-and-on-one-host), the audit reported missing lines. Each report came after our script had erased the cluster and bootstrapped the next one, because the audit
+In five of these and the [runs on huge pages](allocator.md#huge-pages-on-separate-machines-and-on-one-host), the audit reported missing lines. Each report came after our script had erased the cluster and bootstrapped the next one, because the audit
 had outlasted its slot. Those runs, and two whose reports were never written, have no valid audit.
 
 ## On one host

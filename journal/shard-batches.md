@@ -171,4 +171,4 @@ In the load simulator, with `--shrink 3` and two seeds:
 
 Alignment shortens the median by a third, but not the p99 of a calm cluster, since some request always arrives just after a seal. It helps when one stall hits all nodes, which staggered requests each meet at
 some shard. Independent stalls, as on separate machines, hit as many requests either way. It also sends all of a gateway's last flushes through its link at once, and cost 6% of the goodput in overload.
-The phases therefore stay. Setting `kFlushesBetweenNodes` to 0 aligns them, which still has to be tried on separate machines.
+The phases therefore stayed, until [runs on separate machines](seal-phases.md) made them adjacent.
