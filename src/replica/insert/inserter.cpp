@@ -359,8 +359,10 @@ Task<> Inserter::commit_pieces(Pieces pieces, RoutingVersion fence_version, uint
 
 bool Inserter::has_renewed_key(const Pieces& pieces) const {
   const RenewedKeys& keys = core_.log.get_state().renewed_keys;
-  return !keys.empty() && deduplicator_.is_complete() && std::ranges::any_of(pieces, [&](const Piece& piece) {
-    return keys.contains(piece.key) && deduplicator_.find_block(piece.key, archived_keys_);
+  return !keys.empty() && std::ranges::any_of(pieces, [&](const Piece& piece) {
+    // A failure may reset the index while an append waits for its lock. The commit then loads it and checks again.
+    return keys.contains(piece.key) &&
+           (!deduplicator_.is_complete() || deduplicator_.find_block(piece.key, archived_keys_));
   });
 }
 
