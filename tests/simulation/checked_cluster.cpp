@@ -153,6 +153,7 @@ bool CheckedCluster::run_until(const std::function<bool()>& is_done, Duration ti
     if (!is_checking_) continue;
     checker_.check_disks();
     object_checker_.check_disks();
+    tenant_checker_.record_outages();
   }
   return false;
 }
@@ -212,7 +213,7 @@ Task<InsertReplies> CheckedCluster::check_insert(NodeId node, std::vector<TestPi
                 error.message);
     count_event(error.is_outcome_unknown ? "insert unknown"
                                          : fmt::format("insert refused {}", get_error_name(error.code)));
-    if (!error.is_outcome_unknown) checker_.check_refusal(piece);
+    if (!error.is_outcome_unknown) checker_.check_refusal(piece, start_time);
   }
   co_return replies;
 }

@@ -1,4 +1,5 @@
 // Lines that outlive the retention, as docs/known-issues.md describes.
+#include "part/service_key.h"
 #include "simulation/scenario.h"
 #include "support/known_bug.h"
 
@@ -28,6 +29,23 @@ TEST_F(KnownRetentionBugs, PartFromAFastClockExpiresInTimeAfterEveryReplicaWasDo
   cluster->run_for(25s);
   ASSERT_EQ(get_status(kNodeA).target_part_count, 0);
   EXPECT_KNOWN_BUG(EXPECT_EQ(overdue_part_count, 0), "overdue_part_count");
+}
+
+TEST_F(KnownRetentionBugs, TenantLineExpiresInTimeAfterEveryReplicaWasDown) {
+  options.tenant_retentions = {{"red", 30s}};
+  start_cluster();
+  TestPiece piece = cluster->make_piece();
+  piece.service = make_service_key("red", "api");
+  ASSERT_TRUE(try_insert(kNodeA, piece));
+  for (const NodeId node : cluster->get_nodes()) cluster->kill_node(node);
+  cluster->run_for(25s);
+  heal_faults();
+  cluster->run_for(25s);
+  const size_t overdue_line_count = read_pieces(kNodeA)->size();
+  // The delay is no longer than the outage.
+  cluster->run_for(10s);
+  ASSERT_TRUE(read_pieces(kNodeA)->empty());
+  EXPECT_KNOWN_BUG(EXPECT_EQ(overdue_line_count, 0), "overdue_line_count");
 }
 
 }  // namespace

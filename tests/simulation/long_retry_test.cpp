@@ -207,6 +207,61 @@ TEST_P(RenewalDuringACommit, MakesThePieceADuplicate) {
 
 INSTANTIATE_TEST_SUITE_P(Renewers, RenewalDuringACommit, testing::Values(kNodeA, kNodeB));
 
+TEST_F(LongRetries, KeepARenewedKeyIfTheIndexIsResetBeforeTheAppend) {
+  start_cluster();
+  set_merges_paused(true);
+  const TestPiece piece = cluster->make_piece();
+  insert_piece(kNodeA, piece);
+  insert_pieces(kNodeA, options.replica.deduplication_blocks);
+  const auto find_key = [this](const TestPiece& searched_piece) {
+    const FindKeysRequest request{{{ShardId(0), compute_piece_key(searched_piece.id), RoutingVersion(1)}}};
+    return cluster->run_call(cluster->run_on_node<FindKeysRequest::Reply>(
+        kNodeA, [request](NodeProcess& process) { return call_node(*process.network, kNodeA, request); }));
+  };
+  // Only the first lookup confirms the fence.
+  ASSERT_TRUE(find_key(cluster->make_piece()));
+  cluster->run_for(2 * kWindow);
+  bool has_proposed = false;
+  bool drops_confirmations = false;
+  cluster->intercept_messages([&](const NetworkMessage& message) -> std::optional<Duration> {
+    if (message.is_reply) return 0s;
+    const bool is_from_writer = message.sender == kNodeA;
+    if (message.type == (is_from_writer ? MessageType::kFetchPart : MessageType::kStagePart) &&
+        (is_from_writer || message.receiver == kNodeA))
+      return std::nullopt;
+    if (message.type == MessageType::kConfirm && is_from_writer && drops_confirmations) return std::nullopt;
+    const bool is_proposal = message.type == MessageType::kSyncLog && is_from_writer;
+    return is_proposal && !std::exchange(has_proposed, true) ? 800ms : 0ms;
+  });
+  const PendingInsert first_retry = start_insert(cluster->insert_at_writer(kNodeA, piece));
+  wait_until([&] { return has_proposed; });
+  // This block expires the key of `piece`, and A gets no copy of it.
+  const TestPiece missing_piece = cluster->make_piece();
+  insert_piece(kNodeB, missing_piece);
+  bool has_sent_renewal = false;
+  cluster->intercept_transactions([&](NodeId /*node*/, const Transaction& transaction) {
+    has_sent_renewal |= appends_entry(transaction);
+    return TransactionDelays{.request = appends_entry(transaction) ? 2s : 0s};
+  });
+  wait_until([&] { return has_sent_renewal; });
+  const size_t part_count = list_part_paths(kNodeC).size();
+  const PendingInsert retry = start_insert(cluster->insert_at_writer(kNodeA, piece));
+  // The failed confirmation of a block that A lacks resets the index, while the staged part waits for the append lock.
+  drops_confirmations = true;
+  (void)find_key(missing_piece);
+  drops_confirmations = false;
+  cluster->intercept_transactions({});
+  ASSERT_GT(list_part_paths(kNodeC).size(), part_count);
+  ASSERT_EQ(get_statistics(kNodeA).key_index_bytes, 0U);
+  ASSERT_EQ(count_entries(EntryType::kRenewKeys), 0U);
+  const InsertReplies replies = wait_for_insert(retry);
+  ASSERT_TRUE(replies);
+  EXPECT_TRUE(replies->front().is_duplicate);
+  EXPECT_TRUE(wait_for_insert(first_retry)->front().is_duplicate);
+  heal_faults();
+  expect_convergence();
+}
+
 // The service starts in shard 0.
 class LongRetriesAcrossARoutingChange : public LongRetries {
  protected:
@@ -253,6 +308,51 @@ TEST_F(LongRetriesAcrossARoutingChange, AreRefusedOnlyIfTheFormerShardMayHaveFor
   later_batch.front().retry_age = batch.front().retry_age - kWindow;
   EXPECT_TRUE(cluster->run_call(client->insert_batch(kNodeA, later_batch)));
 }
+
+// The parameter says whether another retry renews the key between the lookup and the append of the late one.
+class RetryAfterTheWindow : public LongRetriesAcrossARoutingChange, public testing::WithParamInterface<bool> {
+ protected:
+  Task<> send_retry(NodeId gateway, std::optional<Result<BatchReceipt>>& receipt) {
+    receipt = co_await client->insert_batch(gateway, batch);
+  }
+};
+
+TEST_P(RetryAfterTheWindow, IsStoredAgainOnceItsLookupHasMissedTheKey) {
+  set_merges_paused(true);
+  ASSERT_TRUE(cluster->run_call(client->insert_batch(kNodeA, batch)));
+  // The batch then has another piece key in the same shard.
+  move_service(ShardId(1));
+  move_service(ShardId(0));
+  for (uint64_t count = 0; count < options.replica.deduplication_blocks; ++count)
+    ASSERT_TRUE(cluster->run_call(client->insert_batch(kNodeA, client->make_batch({"moved"}))));
+  // The key stays in the index until the next block.
+  cluster->run_for(2 * kWindow);
+  bool has_proposed = !GetParam();
+  cluster->intercept_messages([&](const NetworkMessage& message) {
+    if (message.type == MessageType::kInsertPieces && message.sender == kNodeB) return 600ms;
+    const bool is_proposal = message.type == MessageType::kSyncLog && !message.is_reply && message.sender == kNodeA;
+    return is_proposal && !std::exchange(has_proposed, true) ? 400ms : 0ms;
+  });
+  std::optional<Result<BatchReceipt>> renewing_receipt;
+  std::optional<Result<BatchReceipt>> late_receipt;
+  TaskScope retries;
+  if (GetParam()) retries.spawn_task(send_retry(kNodeA, renewing_receipt));
+  wait_until([&] { return has_proposed; });
+  insert_pieces(kNodeA, 1);
+  retries.spawn_task(send_retry(kNodeB, late_receipt));
+  if (GetParam()) {
+    wait_until([&] { return renewing_receipt.has_value(); });
+    ASSERT_TRUE(renewing_receipt && *renewing_receipt);
+    EXPECT_GT((*renewing_receipt)->duplicate_row_count, 0U);
+    ASSERT_EQ(cluster->get_checker().get_piece_blocks(batch.front().id).size(), 1U);
+  }
+  wait_until([&] { return late_receipt.has_value(); });
+  EXPECT_EQ(count_entries(EntryType::kRenewKeys), GetParam() ? 1U : 0U);
+  EXPECT_EQ(cluster->get_checker().get_piece_blocks(batch.front().id).size(), 2U);
+  heal_faults();
+}
+
+INSTANTIATE_TEST_SUITE_P(Renewals, RetryAfterTheWindow, testing::Bool());
 
 TEST_F(LongRetries, KeepTheOmissionKeysOfTheirPieces) {
   options.shard_count = options.max_shard_count = 2;

@@ -49,6 +49,13 @@ bool starts_with_give_up(const ModelEntry* entry) {
   return entry != nullptr && entry->entry.epoch_start->is_give_up;
 }
 
+bool has_fence_between(const ModelEntry* ancestor, const ModelEntry* entry) {
+  for (; entry != nullptr && entry != ancestor; entry = entry->previous) {
+    if (entry->entry.type == EntryType::kFenceRouting) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 PromiseChecker::PromiseChecker(SimulatedCluster& cluster)
@@ -193,13 +200,16 @@ void PromiseChecker::check_created_block(ShardId shard, const ModelEntry& added)
       }
     }
     // A retry renews a key that is a quarter of the window old. A restore keeps blocks, but not every renewal.
+    // No renewal stops a late attempt whose lookup has already missed the key of a former group.
     if (!piece.blocks.empty() && !piece.is_recovered && is_predecessor(piece.blocks.back(), &block) &&
+        (piece.late_attempt_times.empty() || !has_fence_between(piece.blocks.back()->entry, &added)) &&
         piece.last_acknowledged_time > last_restore_time_ &&
         piece.last_attempt_time - piece.last_acknowledged_time <
             cluster_.get_options().replica.deduplication_time / 4) {
       report_violation("P6: piece {} is in block {}, although a retry had just renewed its key", id, block.number);
     }
     piece.blocks.push_back(&block);
+    piece.late_attempt_times.clear();
   }
   const std::string_view file_contents = inventory_.find_written_part(added.entry.part.summary.checksum)->contents;
   check_renewed_keys(added, file_contents);
@@ -376,11 +386,17 @@ void PromiseChecker::record_attempt(const TestPiece& piece) {
   ++record.attempt_count;
   ++record.unrefused_attempt_count;
   record.last_attempt_time = cluster_.get_time();
+  if (!piece.service.empty() && !record.blocks.empty() &&
+      cluster_.get_time() - std::max(record.blocks.back()->write_time, record.last_acknowledged_time) >=
+          cluster_.get_options().replica.deduplication_time / 2) {
+    record.late_attempt_times.insert(cluster_.get_time());
+  }
   record.is_recovered |= piece.quarantine_run_id != 0;
 }
 
-void PromiseChecker::check_refusal(const TestPiece& piece) {
+void PromiseChecker::check_refusal(const TestPiece& piece, TimePoint start_time) {
   PieceRecord& record = pieces_[piece.id];
+  record.complete_attempt(start_time);
   if (--record.unrefused_attempt_count == 0 && !record.blocks.empty()) {
     report_violation("P5: piece {} is refused, but is in block {}", piece.id, record.blocks.front()->number);
   }
@@ -420,6 +436,7 @@ std::optional<std::string> PromiseChecker::record_acknowledgement(const TestPiec
         if (is_predecessor(record.last_acknowledged_block, &block)) record.last_acknowledged_block = &block;
         record.reported_positions.try_emplace({position, std::nullopt}, *candidate);
         pieces_[piece.id].last_acknowledged_time = std::max(pieces_[piece.id].last_acknowledged_time, start_time);
+        pieces_[piece.id].complete_attempt(start_time);
         return std::nullopt;
       } else {
         problem = fmt::format("block {} is on another fork than the last acknowledged block", block.number);

@@ -47,14 +47,16 @@ class PromiseChecker {
   void record_quarantine_run() { has_consent_ = true; }
 
   void record_attempt(const TestPiece& piece);
-  // P5.
-  void check_refusal(const TestPiece& piece);
+  // P5, for an attempt that started at `start_time`.
+  void check_refusal(const TestPiece& piece, TimePoint start_time);
   // P1, for an attempt that started at `start_time`.
   void check_acknowledgement(const TestPiece& piece, Position position, TimePoint start_time);
   // The same, except that it returns the problem instead of reporting it.
   std::optional<std::string> record_acknowledgement(const TestPiece& piece, Position position, TimePoint start_time);
   // On all shards and forks, in the order of their entries.
   const std::vector<ModelBlock*>& get_piece_blocks(PieceId id) { return pieces_[id].blocks; }
+  const ModelBlock* find_last_durable_block(NodeId node, ShardId shard) const;
+  size_t get_shard_count() const { return shards_.size(); }
   LogModel& get_model(ShardId shard) { return shards_[shard.value].model; }
 
   ReadExpectation make_expectation(ShardId shard, const ReadRequirement& requirement) const;
@@ -106,6 +108,11 @@ class PromiseChecker {
     TimePoint last_attempt_time;
     // The latest start of an attempt that was acknowledged.
     TimePoint last_acknowledged_time;
+    // The starts of the routed attempts since the last block that came too late for P6, and that were neither
+    // acknowledged nor refused.
+    std::multiset<TimePoint> late_attempt_times;
+
+    void complete_attempt(TimePoint start_time) { (void)late_attempt_times.extract(start_time); }
   };
   struct ShardRecord {
     LogModel model;
@@ -127,7 +134,6 @@ class PromiseChecker {
   void check_shown_blocks(ShardId shard);
   bool may_free_copy(NodeId node, const ModelBlock& block) const;
   void update_part_holders(ShardId shard);
-  const ModelBlock* find_last_durable_block(NodeId node, ShardId shard) const;
   std::optional<std::string> find_missing_copies(ShardId shard, const ModelBlock& block, TimePoint since) const;
   bool matches_entry(const Snapshot& snapshot, const ModelEntry& entry) const;
 

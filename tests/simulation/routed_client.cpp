@@ -65,7 +65,7 @@ Task<Result<BatchReceipt>> RoutedClient::insert_batch(NodeId gateway, std::vecto
   if (receipt) cluster_.count_event("routed batch acknowledged");
   for (const TestPiece& piece : pieces) {
     if (receipt) check_acknowledgement(piece, receipt->positions, start_time);
-    if (!receipt && !receipt.get_error().is_outcome_unknown) checker_.check_refusal(piece);
+    if (!receipt && !receipt.get_error().is_outcome_unknown) checker_.check_refusal(piece, start_time);
   }
   co_return receipt;
 }

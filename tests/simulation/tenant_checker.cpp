@@ -8,6 +8,7 @@ namespace {
 
 // Covers the takeover by the last replica, and a retry after a failure.
 constexpr Duration kMaxExpiryDelay = 10s;
+constexpr Duration kOutageSampleInterval = 100ms;
 
 // Yields true if every shard has logged the setting.
 Task<Result<bool>> run_command(RetentionChange change, NodeProcess& process) {
@@ -123,6 +124,25 @@ const PieceOwner& TenantChecker::get_owner(PieceId id, const ModelBlock& block) 
   return owners_.at(id);
 }
 
+void TenantChecker::record_outages() {
+  const Duration elapsed_time = cluster_.get_time() - outage_sample_time_;
+  if (elapsed_time < kOutageSampleInterval || cluster_.get_options().tenant_retentions.empty()) return;
+  outage_sample_time_ = cluster_.get_time();
+  const auto is_running = [this](NodeId node) { return cluster_.find_process(node) != nullptr; };
+  if (std::ranges::all_of(cluster_.get_nodes(), is_running)) return;
+  for (ShardId shard; shard.value < promises_.get_shard_count(); shard = shard + 1) {
+    std::map<const ModelBlock*, bool> has_running_log;
+    for (const NodeId node : cluster_.get_nodes()) {
+      for (const auto* block = promises_.find_last_durable_block(node, shard); block != nullptr;
+           block = block->previous)
+        has_running_log[block] |= is_running(node);
+    }
+    for (const auto& [block, is_aging] : has_running_log) {
+      if (!is_aging) outage_durations_[block] += elapsed_time;
+    }
+  }
+}
+
 void TenantChecker::check_entry(ShardId shard, ChainPoint point) {
   if (promises_.get_violation()) return;
   const ModelEntry& added = *promises_.get_model(shard).find_entry(point);
@@ -198,13 +218,18 @@ std::optional<std::string> TenantChecker::find_overdue_row(const Snapshot& snaps
     // A part waits for the ones before it.
     max_insert_time_ns = std::max(max_insert_time_ns, visible.part.max_insert_time_ns);
     const Duration age(cluster_.get_clock().get_unix_time_ns() - max_insert_time_ns);
+    Duration max_delay = kMaxExpiryDelay;
+    for (const ModelPart& part : promises_.get_model(snapshot.shard).find_part(visible.part.id)) {
+      if (!part.blocks.empty())
+        max_delay = std::max(max_delay, kMaxExpiryDelay + outage_durations_[part.blocks.back()]);
+    }
     const std::string& contents = get_contents(visible.part);
     const auto owners = read_piece_owners(contents);
     for (const PieceId id : read_part_pieces(contents, visible.mask.get())) {
       const Duration retention = setting.get_duration(owners.at(id).tenant);
       // A slow clock may have stamped the part.
       const Duration true_age = cluster_.get_time() - promises_.get_piece_blocks(id).front()->write_time;
-      if (retention < setting.get_longest_duration() && std::min(age, true_age) > retention + kMaxExpiryDelay)
+      if (retention < setting.get_longest_duration() && std::min(age, true_age) > retention + max_delay)
         return fmt::format("shard {} shows piece {} at an age of {} s", snapshot.shard, id, convert_to_seconds(age));
     }
   }

@@ -22,9 +22,13 @@ class TenantChecker {
   // Call this for every entry, also without checks, once the inventory is current.
   void record_entry(const LogEntry& entry);
 
+  // Call this after every event. It samples which blocks are only in the logs of nodes that are down.
+  void record_outages();
+
   // No entry expires a row before its tenant's retention, and an insert counts exactly its own rows.
   void check_entry(ShardId shard, ChainPoint point);
-  // Describes a row that `snapshot` shows although its part has passed its tenant's retention in `map`.
+  // Describes a row that `snapshot` shows although its part has passed its tenant's retention in `map`. The time
+  // in which every node with the row in its log was down does not count: see KnownRetentionBugs.
   std::optional<std::string> find_overdue_row(const Snapshot& snapshot, const ClusterMap& map);
   // Compares the report of `node` with the log's model and the rows of its parts. The cluster must have converged.
   Task<Status> check_usage(NodeId node, ShardId shard);
@@ -53,6 +57,8 @@ class TenantChecker {
   // The tenant of each piece that an expiry has masked, on any fork.
   std::map<PieceId, std::string> masked_piece_tenants_;
   bool has_given_up_ = false;
+  std::map<const ModelBlock*, Duration> outage_durations_;
+  TimePoint outage_sample_time_;
 };
 
 }  // namespace wintrail
