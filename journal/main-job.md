@@ -133,3 +133,9 @@ The first status after the bootstrap also said that the store had lost data, for
 The question, which one host cannot answer because its 60 writers share cores and have no links: does one common seal phase, or a few adjacent ones, shorten acknowledgements on separate machines without lengthening
 their slowest 1% or that of the newest lines? A quarter of the main job is the smallest cluster that has a gateway in each site at its full rate, and enough shards for a batch to wait for the last of many.
 [seal-phases.md](seal-phases.md) has the answer.
+
+## Release 0.5.0 on a quarter of the size
+
+The question, which one host cannot answer because a wake-up, a link and the stolen time differ there: with one replica on each node, what do the cheaper messages, the row codec and the adjacent seals save against release 0.4.0, and does the
+new link window take a cold start and a gateway's death within 2.5 s? The cluster is that of the seals' phases. The runs are too short for the costs of an hour's lines, which `measure_shard_mix.py` measures.
+[where-the-time-goes.md](where-the-time-goes.md#release-050-on-a-quarter-of-the-size) has the answer.

@@ -21,7 +21,7 @@ MIN_FUNCTION_COUNT = 1000
 
 
 def run_loads(arguments: argparse.Namespace, directory: Path) -> None:
-    flags = ["--nodes", 4, "--shards", 8, "--secure", "--base-port", arguments.base_port]
+    flags = ["--nodes", 4, "--shards", 8, "--secure", "--sites", 3, "--base-port", arguments.base_port]
     with start_cluster(directory, arguments.bin_directory, flags) as cluster:
         for load in LOADS:
             command = cluster.make_bench_command("--services", 4000, "--progress", "0s", *load.split())
