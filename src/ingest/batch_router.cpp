@@ -59,6 +59,7 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
   const TimePoint deadline = environment_.runtime.get_time() + kRoutingTimeout;
   BatchReceipt receipt;
   bool may_have_stored = false;
+  std::shared_ptr<PieceSender::Delivery> stale_delivery;
   Status status = Ok{};
   if (batch.router.get_version() > RoutingVersion(0) && !environment_.directory.has_read_store()) {
     status = co_await environment_.directory.refresh_map();
@@ -78,7 +79,8 @@ Task<Result<BatchReceipt>> BatchRouter::send_batch(RoutedBatch batch, DeliveryOp
     }
     // A later delivery is a resend, so that it does not wait for a second part interval.
     const auto replies = co_await sender_.send_pieces(
-        make_outgoing_batch(batch), std::exchange(options, {.tenant_hash = options.tenant_hash, .is_resent = true}));
+        make_outgoing_batch(batch), std::exchange(options, {.tenant_hash = options.tenant_hash, .is_resent = true}),
+        &stale_delivery);
     if (replies) {
       add_replies(receipt, batch, *replies);
       std::vector<FormerGroup> holders = list_holders(batch, *replies);

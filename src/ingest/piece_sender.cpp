@@ -46,6 +46,14 @@ Error make_shard_error(ShardId shard, const Error* last_error) {
                     "shard {} did not take the insert: {}", shard, last_error->message);
 }
 
+// True if a writer's reply to `sent` is also a valid reply to `piece`. With omission keys it is not, because only the
+// reply to a duplicate reports them.
+bool is_same_piece(const OutgoingPiece& sent, const OutgoingPiece& piece) {
+  return sent.shard == piece.shard && sent.key == piece.key && sent.fence_version == piece.fence_version &&
+         sent.rows.get_row_count() == piece.rows.get_row_count() && sent.omission_keys.empty() &&
+         piece.omission_keys.empty();
+}
+
 }  // namespace
 
 bool is_insert_outage(const Error& error) {
@@ -75,22 +83,57 @@ class PieceSender::Delivery final : public AttemptObserver {
     overdue_time_ = deadline_ - kOverdueTime;
   }
 
-  // Frees the rows. Later outcomes are ignored.
+  // Frees the rows. Later outcomes are ignored, unless another delivery has adopted their attempts.
   void finish_delivery() {
     states_.clear();
     batch_.pieces.clear();
     retries_.clear();
   }
 
+  // Ends the delivery, but goes on recording outcomes for adopt_attempts.
+  void suspend_delivery() { options_.on_transferred = nullptr; }
+
+  // Takes over the replies and active attempts of the unchanged pieces of `stale`, and finishes it. `self` owns this.
+  void adopt_attempts(const std::shared_ptr<Delivery>& self, Delivery& stale) {
+    const absl::Cleanup finish_stale = [&stale] { stale.finish_delivery(); };
+    if (stale.batch_.restore_count != batch_.restore_count || stale.batch_.lineage_id != batch_.lineage_id) return;
+    std::map<std::pair<ShardId, BatchKey>, size_t> stale_indexes;
+    for (size_t index = 0; index < stale.states_.size(); ++index) {
+      if (stale.states_[index].is_answered || stale.states_[index].is_active)
+        stale_indexes[{stale.batch_.pieces[index].shard, stale.batch_.pieces[index].key}] = index;
+    }
+    for (uint32_t index = 0; index < states_.size(); ++index) {
+      const OutgoingPiece& piece = batch_.pieces[index];
+      const auto entry = stale_indexes.extract({piece.shard, piece.key});
+      if (!entry || !is_same_piece(stale.batch_.pieces[entry.mapped()], piece)) continue;
+      const PieceState& state = states_[index] = stale.states_[entry.mapped()];
+      untransferred_count_ -= state.is_transferred ? 1 : 0;
+      if (state.is_answered) {
+        --unanswered_count_;
+        may_have_stored_ = true;
+      } else {
+        ++active_attempt_count_;
+        stale.adopted_attempts_[entry.mapped()] = {.observer = self, .piece_index = index};
+      }
+    }
+  }
+
   void record_transfer(size_t piece_index, Duration transit_time) override {
+    if (const auto adopted = adopted_attempts_.find(piece_index); adopted != adopted_attempts_.end())
+      adopted->second.observer->record_transfer(adopted->second.piece_index, transit_time);
     if (states_.empty() || std::exchange(states_[piece_index].is_transferred, true)) return;
     max_transit_time_ = std::max(max_transit_time_, transit_time);
     if (--untransferred_count_ == 0 && options_.on_transferred) options_.on_transferred(max_transit_time_);
   }
 
   void record_outcome(size_t piece_index, const PieceOutcome& outcome) override {
-    if (states_.empty()) return;
+    if (states_.empty()) {
+      if (const auto adopted = adopted_attempts_.extract(piece_index))
+        adopted.mapped().observer->record_outcome(adopted.mapped().piece_index, outcome);
+      return;
+    }
     PieceState& state = states_[piece_index];
+    state.is_active = false;
     --active_attempt_count_;
     may_have_stored_ |= !outcome.error || outcome.error->is_outcome_unknown;
     if (outcome.error) {
@@ -123,6 +166,7 @@ class PieceSender::Delivery final : public AttemptObserver {
     if (now >= overdue_time_) record_overdue_pieces(now);
     TimePoint wake_time = std::min(deadline_, overdue_time_);
     for (; started_count_ < states_.size() && !final_error_; ++started_count_) {
+      if (states_[started_count_].is_active || states_[started_count_].is_answered) continue;
       if (const size_t index = started_count_ + kPrefetchDistance; index < states_.size())
         sender_.outbox_.prefetch_shard(batch_.pieces[index].shard);
       const std::optional<NodeId> writer = sender_.select_writer(batch_.pieces[started_count_].shard, now);
@@ -172,6 +216,7 @@ class PieceSender::Delivery final : public AttemptObserver {
     NodeId node;  // Of the latest attempt.
     bool is_transferred = false;
     bool is_answered = false;
+    bool is_active = false;  // An attempt awaits its outcome.
   };
   // Of a piece that has had an error.
   struct Retry {
@@ -217,6 +262,7 @@ class PieceSender::Delivery final : public AttemptObserver {
       return;
     }
     states_[piece_index].node = *node;
+    states_[piece_index].is_active = true;
     ++active_attempt_count_;
     sender_.outbox_.send_piece(batch_, {*node, deadline_, is_resent || options_.is_resent, options_.tenant_hash},
                                {self, &states_[piece_index], piece_index}, now);
@@ -303,6 +349,8 @@ class PieceSender::Delivery final : public AttemptObserver {
   OutgoingBatch batch_;
   uint32_t started_count_ = 0;
   std::map<size_t, Retry> retries_;  // By piece index.
+  // By piece index: where the outcomes go once this delivery has finished.
+  std::map<size_t, PieceAttempt> adopted_attempts_;
   DeliveryOptions options_;
   Runtime& runtime_;
   FlowControl& flow_control_;
@@ -338,7 +386,8 @@ Status PieceSender::check_quorum() const {
   return make_error(ErrorCode::kNoQuorum, "the coordination store has no quorum, so inserts are refused");
 }
 
-Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(OutgoingBatch batch, DeliveryOptions options) {
+Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(OutgoingBatch batch, DeliveryOptions options,
+                                                                     std::shared_ptr<Delivery>* stale_delivery) {
   std::optional<Error> refusal;
   BatchKey refused_key;
   std::vector<ShardId> probed_shards;
@@ -361,12 +410,19 @@ Task<Result<std::vector<InsertPieceReply>>> PieceSender::send_pieces(OutgoingBat
   }
 
   const auto delivery = std::make_shared<Delivery>(*this, std::move(batch), std::move(options));
-  const absl::Cleanup finish_delivery = [&delivery] { delivery->finish_delivery(); };
+  absl::Cleanup finish_delivery = [&delivery] { delivery->finish_delivery(); };
+  if (stale_delivery != nullptr && *stale_delivery)
+    delivery->adopt_attempts(delivery, *std::exchange(*stale_delivery, nullptr));
   while (const std::optional<TimePoint> wake_time = delivery->advance_attempts(delivery)) {
     co_await delivery->get_change().wait_until(*wake_time);
   }
   Result<std::vector<InsertPieceReply>> result = delivery->make_result();
   if (!result) delivery->record_failures();
+  if (!result && is_stale_routing(result.get_error()) && stale_delivery != nullptr) {
+    std::move(finish_delivery).Cancel();
+    delivery->suspend_delivery();
+    *stale_delivery = delivery;
+  }
   if (!result || !refusal) co_return result;
   outages_.record_partial_batch(refused_key);
   co_return *refusal;

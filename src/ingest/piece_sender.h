@@ -30,6 +30,8 @@ bool is_insert_outage(const Error& error);
 
 class PieceSender {
  public:
+  class Delivery;
+
   // `request_timeout` applies to a `part_interval` of up to a second; a longer interval extends it.
   PieceSender(NodeEnvironment environment, Duration part_interval, Duration deduplication_time,
               Duration request_timeout = 5s);
@@ -37,7 +39,11 @@ class PieceSender {
   // Yields the replies in the order of the pieces. On an error, Error::is_outcome_unknown is false only if every
   // attempt of every piece was refused. An error for which is_stale_routing holds ends the delivery at once. A piece
   // that ShardOutages refuses does not keep the others from being stored.
-  Task<Result<std::vector<InsertPieceReply>>> send_pieces(OutgoingBatch batch, DeliveryOptions options = {});
+  //
+  // After a stale routing, `*stale_delivery` keeps the delivery's replies and active attempts. The next call for that
+  // batch adopts those of the unchanged pieces instead of sending them again.
+  Task<Result<std::vector<InsertPieceReply>>> send_pieces(OutgoingBatch batch, DeliveryOptions options = {},
+                                                          std::shared_ptr<Delivery>* stale_delivery = nullptr);
 
   // Returns the error with which a new batch is refused at once, if there is one.
   Status check_quorum() const;
@@ -47,7 +53,6 @@ class PieceSender {
   RequestOutcomes& get_outcomes() { return outcomes_; }
 
  private:
-  class Delivery;
   // The first attempts of a shard's pieces share a ranking of its replicas.
   struct ShardRoute {
     NodeId writer;

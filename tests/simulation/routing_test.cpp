@@ -17,9 +17,11 @@ Task<> store_receipt(Task<Result<BatchReceipt>> insert, std::optional<Result<Bat
 
 class Routing : public Scenario {
  protected:
-  void start_with_two_shards() {
+  void start_with_two_shards() { start_with_shards(2); }
+
+  void start_with_shards(uint32_t shard_count) {
     options.node_count = 5;
-    options.shard_count = 2;
+    options.shard_count = shard_count;
     options.max_shard_count = 6;
     options.shards_per_group = 1;
     start_cluster();
@@ -185,6 +187,45 @@ TEST_F(Routing, FirstAttemptThatArrivesAfterTheRetryIsFencedAndRerouted) {
   EXPECT_EQ(cluster->find_process(NodeId(4))->batch_router->get_rerouted_batch_count(), 1);
   expect_one_copy_of_each(batch);
 }
+
+// The parameter delays the piece of the unaffected shard, so that its reply precedes or follows the refusal.
+class ReroutedBatch : public Routing, public testing::WithParamInterface<Duration> {};
+
+TEST_P(ReroutedBatch, UnchangedPieceIsSentOnce) {
+  start_with_shards(3);
+  const NodeId gateway(4);
+  const ShardRouter router = cluster->find_process(gateway)->batch_router->get_router();
+  // A spread fences the service's old shard and its two new ones.
+  const bool is_on_shard_zero = router.get_group(router.select_group(services[0])).first_shard == ShardId(0);
+  const ShardId first_spread_shard(is_on_shard_zero ? 0 : 1);
+  const ShardId unaffected_shard(is_on_shard_zero ? 2 : 0);
+  std::map<ShardId, int> send_counts;
+  cluster->intercept_messages([&](const NetworkMessage& message) -> Duration {
+    if (message.type != MessageType::kInsertPieces || message.sender != gateway || message.is_reply) return 0s;
+    const auto request = decode_value<InsertPiecesRequest>(message.bytes);
+    for (const ShardBatch& batch : request.batches) send_counts[batch.shard] += static_cast<int>(batch.count_pieces());
+    if (request.is_resent) return 0s;
+    return request.batches.front().shard == unaffected_shard ? GetParam() : 300ms;
+  });
+  const auto batch = client->make_batch(services);
+  std::optional<Result<BatchReceipt>> receipt;
+  TaskScope calls;
+  calls.spawn_task(store_receipt(client->insert_batch(gateway, batch), receipt));
+  cluster->run_for(10ms);
+  ASSERT_TRUE(cluster->run_call(spread_service_on_node(*cluster, kNodeA, services[0], first_spread_shard, 2)));
+  // Its key lookup appends the fence.
+  auto pieces = client->make_batch({services[0]});
+  ASSERT_TRUE(insert_batch(kNodeA, pieces));
+  wait_until([&] { return receipt.has_value(); });
+  cluster->intercept_messages([](const NetworkMessage& /*message*/) { return 0s; });
+  ASSERT_TRUE(*receipt);
+  EXPECT_EQ(cluster->find_process(gateway)->batch_router->get_rerouted_batch_count(), 1);
+  EXPECT_EQ(send_counts[unaffected_shard], 1);
+  pieces.insert(pieces.end(), batch.begin(), batch.end());
+  expect_one_copy_of_each(pieces);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, ReroutedBatch, testing::Values(0ms, 450ms));
 
 TEST_F(Routing, GatewayWithAnOldMapReadsTheNewShards) {
   start_with_two_shards();
