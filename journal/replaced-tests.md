@@ -295,3 +295,37 @@ The verdicts come from reading. The reviewer wrote `c2aca8bd`, which narrows thr
 | Scenarios of temporary replicas, upgrades, backups and former groups | Helpers moved or gained parameters. | No limit, rate, duration or seed changed. The defaults are the old values. |
 | `load_simulation_slow-gateway-link` | The expected failure became an ordinary test, and its first phase allows 2.5 s instead of 6. | Stricter |
 | `UploadsSlowDownOnlyWhileThePingsOfAllPeersAreLate` | Its link is now full. It had required the throttle on an idle link, which was the bug. | Its limits are unchanged. |
+
+## The load simulator's goodput, for release 0.5.0
+
+The author of the change wrote this section. **It still needs an independent check.** No limit, duration, load or seed changed.
+
+Goodput was the count of acknowledgements in a phase. With [adjacent seal phases](seal-phases.md) they come in one wave for each 900 ms, so 10 s hold 11 or 12 waves, and 2 s hold two or three.
+A phase without any fault showed 0.90. A store delay of 700 ms leaves 10 or 11 waves, or 0.90 or 0.99, where the delay itself costs 0.07.
+
+Goodput is now the mean of the same count over windows of the same length that start 0 to 900 ms earlier. The gap at a fault's start lies inside all of them, and the catch-up after its end in none.
+Both measures come from the same runs, with seed 1, before [the fix of rerouted batches](bugs/bug-routing-change-resends-whole-batches.md):
+
+| Scenario and phase | Minimum | Staggered: old | New | Adjacent: old | New |
+|---|--:|--:|--:|--:|--:|
+| `slow-store` | 0.9 | 0.929 | 0.930 | **0.900, just below** | 0.917 |
+| `slow-network`, a third | 0.95 | 0.983 | 1.002 | 0.993 | 1.005 |
+| `slow-network`, all machines | 0.95 | 1.000 | 1.001 | 0.997 | 1.005 |
+| `burst` | 1.5 | 1.881 | 1.820 | 1.865 | 1.823 |
+| `new-agents` | 1 | 1.361 | 1.336 | 1.222 | 1.179 |
+| `new-agents-full-size` | 1 | 1.194 | 1.155 | 1.183 | 1.139 |
+| `storm` | 1.5 | 2.460 | 2.376 | 2.471 | 2.370 |
+| `burst-and-storm` | 2.5 | 3.919 | 3.861 | 3.958 | 3.856 |
+| `query-flood` | 0.95 | 1.005 | 1.001 | 1.031 | 1.001 |
+| `slow-writers`, continued | 0.55 | **0.533** | **0.535** | 0.856 | 0.835 |
+| `slow-writers`, recovery | 1.2 | 1.709 | 1.686 | 1.346 | 1.372 |
+| `small-gateways`, worst phase | 0.2 | 0.232 | 0.233 | 0.213 | 0.231 |
+| Known bug `small-gateways`, best phase | 0.2 | **0.123** | **0.118** | **0.119** | **0.115** |
+| Known bug `saturated-links` | 2.5 | **0.846** | **0.862** | **1.046** | **1.051** |
+
+With staggered seals, every verdict is the same, and the new measure is between 0.09 lower and 0.02 higher. It is stricter for overloads, whose windows now include some of the normal load.
+**It is more lenient where a phase is worse than the one before:** on average, 450 ms of the earlier phase replace its last 450 ms. A steady deficit in 10 s thus shows 4.5% smaller, so a minimum of 0.95 admits 0.948.
+A stall at the very end counts less too. The limits on latency still see it whole.
+
+In `slow-store`, requests that are due near the phase's end take 2.07 s instead of 1.7, which is why the new measure shows 0.917 and not 0.93. One append of one shard took 1.13 s instead of 0.71, and no other was late.
+A shard appends one entry at a time, so it probably waited for another entry of that shard, such as a merge. That entry was not identified. Appending both in one transaction was not built.

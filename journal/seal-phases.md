@@ -55,6 +55,7 @@ The vCPUs waited longer for the host in the runs of the last two rows: 5, 16 and
 
 With one or two phases, `bad-machines` missed its p99 (1.52 to 1.59 s, with 200 busy threads on a writer) and `slow-store` its goodput (0.86 against 0.9). With one phase, `slow-network` also refused inserts and took up to 7 s.
 Four phases passed all three. Both misses depend on where the fault or the phase's end falls in the interval, since acknowledgements now come in waves, so the pass is partly luck.
+Both then failed in the final build. That led to [a fix of rerouted batches](bugs/bug-routing-change-resends-whole-batches.md) and [another measure of goodput](replaced-tests.md#the-load-simulators-goodput-for-release-050).
 
 ## Decision
 

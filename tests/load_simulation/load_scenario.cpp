@@ -2,6 +2,8 @@
 
 #include <cstdio>
 
+#include "shard_state/seal_policy.h"
+
 namespace wintrail {
 namespace {
 
@@ -28,6 +30,20 @@ LatencySummary summarize_latencies(const std::vector<const ClientGroup*>& groups
   if (latencies.empty()) return {};
   std::ranges::sort(latencies);
   return {latencies[latencies.size() * 99 / 100], latencies.back(), failed_attempt_count};
+}
+
+// Acknowledgements come in one wave for each part interval, so the count in a single window depends on its offset from
+// the seals. Returns the mean count of the windows that lie 0 to one interval earlier than [start_time, end_time).
+double count_mean_successes(const ClientGroup& group, TimePoint start_time, TimePoint end_time) {
+  double count = 0;
+  for (const RequestRecord& record : group.get_records()) {
+    if (record.success_time >= end_time) continue;
+    const auto get_max_offset = [&](TimePoint time) {
+      return std::clamp<Duration>(time - record.success_time, 0s, kDefaultPartInterval);
+    };
+    count += convert_to_seconds(get_max_offset(end_time) - get_max_offset(start_time));
+  }
+  return count / convert_to_seconds(kDefaultPartInterval);
 }
 
 }  // namespace
@@ -107,11 +123,9 @@ bool LoadScenario::report_phase(const Phase& phase) const {
   double storm_goodput = 0;
   for (const ClientGroup& group : groups_) {
     const ClientGroupOptions& clients = group.get_options();
-    const auto success_count = std::ranges::count_if(group.get_records(), [&](const RequestRecord& record) {
-      return record.success_time >= phase.start_time && record.success_time < phase.end_time;
-    });
-    const double group_goodput =
-        get_rate(success_count * clients.batch_bytes) / static_cast<double>(kAgentBatchBytes * options_.agent_count);
+    const double success_count = count_mean_successes(group, phase.start_time, phase.end_time);
+    const double group_goodput = get_rate(success_count * static_cast<double>(clients.batch_bytes)) /
+                                 static_cast<double>(kAgentBatchBytes * options_.agent_count);
     goodput += group_goodput;
     if (!clients.service.empty()) storm_goodput += group_goodput;
   }

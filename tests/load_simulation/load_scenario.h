@@ -25,7 +25,8 @@ struct PhaseLimits {
   Duration insert_maximum = Duration::max();
   Duration query_p99 = Duration::max();
   uint64_t failed_query_count = UINT64_MAX;
-  // The bytes acknowledged to all clients during the phase, relative to the ordinary load.
+  // The bytes acknowledged to all clients during the phase, relative to the ordinary load. It is the mean over windows
+  // of the phase's length that start up to one part interval earlier.
   double min_goodput = 0;
 };
 
