@@ -188,6 +188,7 @@ The [manual](../README.md#documentation) describes the present.
 - [The seeded simulator, and what it found](simulator.md)
 - [Narrowing the exemptions of the simulator's checkers](checker-exemptions.md)
 - [Sanitizers and fuzzers before release 0.4.0](sanitizers-and-fuzzers.md)
+- [Sanitizers and fuzzers on the row codec, part format 4 and the query caches](sanitizers-on-the-row-codec-and-caches.md)
 - [Five of 100,000 seeds of the widened simulator failed](widened-simulator-failures.md)
 - [The fault harness for real processes](fault-harness.md)
 - [An hour of tiering, expiry and deletion under faults](soak.md)
