@@ -325,7 +325,8 @@ Both measures come from the same runs, with seed 1, before [the fix of rerouted 
 
 With staggered seals, every verdict is the same, and the new measure is between 0.09 lower and 0.02 higher. It is stricter for overloads, whose windows now include some of the normal load.
 **It is more lenient where a phase is worse than the one before:** on average, 450 ms of the earlier phase replace its last 450 ms. A steady deficit in 10 s thus shows 4.5% smaller, so a minimum of 0.95 admits 0.948.
-A stall at the very end counts less too. The limits on latency still see it whole.
+A stall at the very end counts less too. An independent reader (a model) agreed that the old measure was wrong, and found the new one slightly weaker for that reason: the goodput phases of `burst`, `new-agents`,
+`slow-network`, `slow-writers` and `small-gateways` have no limit on latency that would see such a stall.
 
 In `slow-store`, requests that are due near the phase's end take 2.07 s instead of 1.7, which is why the new measure shows 0.917 and not 0.93. One append of one shard took 1.13 s instead of 0.71, and no other was late.
 A shard appends one entry at a time, so it probably waited for another entry of that shard, such as a merge. That entry was not identified. Appending both in one transaction was not built.

@@ -40,3 +40,10 @@ the kernel's boot id and clock with the ages. That was not built: it changes a f
 
 The checker did not know of this limit, which the manual states. It now adds to a part's allowance the sampled time in which its last block was only in the logs of nodes that were down.
 `TenantLineExpiresInTimeAfterEveryReplicaWasDown` is the expected failure, and also bounds the delay.
+
+## The independent check
+
+A reader (a model) who wrote none of this found the old rule on renewals wrong, **but the new one weaker than P6.** It counts lateness from the last acknowledged attempt, whereas P6 counts retries that reach the shard, and a late attempt
+with an unknown outcome excuses copies until the next block. After a fence, it could therefore hide a lookup that ignores renewed keys. The excuse should cover only attempts whose lookup really missed. That is not done yet.
+
+The old rule on a line's age was right, so its excuse stands only for as long as that bug is open.
