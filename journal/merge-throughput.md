@@ -44,7 +44,7 @@ The script of 195,000 `nested` lines/s needs nine cores. On six saturated ones i
 A shard starts a further merge only when its last one has a core, and at most one in 100 ms. Short merges thus stay serial. Otherwise a burst of eight entries would expire the stage of an
 insert, which would be pushed again. That follows from the code, and was not observed.
 
-The next replica helps when the owner's status says that a lane is full. Delegating a run by a new request was not built: the status already decides takeovers, and two replicas that merge
+The next replica helps when the owner's status says that a lane is full, which means that a merge waits for a core and no result waits for its turn to be copied. Delegating a run by a new request was not built: the status already decides takeovers, and two replicas that merge
 the same run waste work and nothing else, because only one result is valid in the log. So no safety argument changes. The owner asks its peers for their runs only after a lane has been
 full. In 200 seeds the simulator started 50 concurrent merges and 10 of a helper. A node of 0.4.0 reports no full lane and never helps.
 
@@ -59,6 +59,9 @@ Those runs preceded the second budget. In the first, the newest-N p99 during the
 **A wrong step.** Concurrent results share a link, so a copy's timeout must start again while it makes progress. The first version of that logged the result at the timeout without any copy,
 because `stage_part` marks a proposal as staged even when it fails. Its own test found that before it landed.
 
+**Two more.** Concurrent copies [timed out on slow links](bugs/bug-merge-copies-time-out.md), and unlogged results [filled the disks](bugs/bug-concurrent-merges-fill-disks.md). A lane now copies one
+chunk's worth of results, or one result, at a time, and an additional merge needs ample space. This page's measurements precede both fixes.
+
 ## Ceilings of one writer
 
 One service on one shard, for 40 s. Merges kept up at every rate that the six cores could generate and store, so the ceilings are calculated from the CPU time of each row.
@@ -70,7 +73,7 @@ A shard seals one part at a time, so it cannot take more rows than one core seal
 | `nested` | 125,000/s | 36 to 84 | 2.1; 4.9 | 480,000/s | 2.4 | 200,000/s, and 40,000/s by the budget |
 | One repeated line | 6.0M/s | 20 to 60 | 0.11; 0.02 | 9M/s | 0.2 | None |
 
-A shard can use 8 cores on each replica for each size of merge, which is over three times what its seals can feed. So merges now fall behind only if the replicas lack those cores, or a link
+A shard can use 8 cores for each size of merge, on the next replicas if the owner lacks them, which is over three times what its seals can feed. So merges now fall behind only if the replicas lack those cores, or a link
 or disk lacks the bytes. The second merge, which was not reached in 40 s, costs [about half of the first](merge-policy.md).
 
 ## What remains
@@ -78,6 +81,7 @@ or disk lacks the bytes. The second merge, which was not reached in 40 s, costs 
 - **The seal is the serial step of one shard.** Beyond it, a service must be [widened](service-spread.md).
 - The start of a drain raises the newest-N p99 from 7 to between 11 and 16 ms. Each running merge of `nested` lines takes about 70 MB.
 - A backlog without inserts shrinks no faster than `--send-bandwidth` carries its results to two peers, however fast the link is.
+- A shard copies one large result of each size at a time, with up to 8 chunks in flight. By calculation, that allows 250 MB/s at a round trip of 30 ms.
 - A node has 16 chunks of a rebuild in flight, which by calculation allows about 450 MB/s at a round trip of 30 ms. One part comes from one peer.
 - **The 6 s acknowledgement during a rebuild at full size is not explained.** We suspected the first replica's loading of an hour of keys. In the simulator, with 15 s of loading and absences of 0 to 21 s, the
   slowest acknowledgement took 1.53 s.

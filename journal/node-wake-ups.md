@@ -72,7 +72,7 @@ The first six were measured together: 26 to 16 wake-ups of a follower's loop, an
 | The read threshold counts the exact bytes that OpenSSL holds, and goes up to 2 MiB | Nothing on loopback. By arithmetic, a part of 1.9 MB wakes a follower twice instead of five times. |
 | An insert message is full at 448 KiB instead of 256 | About 5 of a writer's 50 messages. We had expected 20. With few shards, a piece of over 64 KiB has a batch of its own, which had already raised the limit. |
 | A node that writes one shard appends at once | 1.1 wake-ups. The median acknowledgement was 13 to 29 ms sooner in the four pairs, with all changes. With 6 shards it was 26 ms sooner and 41 ms later. |
-| Merge results travel in chunks of 2 MiB | Half of the 3 wake-ups for each MiB of a follower, and of the 2 of a writer. An inserted part can wait for 1 MiB more on the link, and the chunks in flight can take 32 MiB instead of 16. |
+| Merge results travel in chunks of 2 MiB ([undone](bugs/bug-merge-copies-time-out.md)) | Half of the 3 wake-ups for each MiB of a follower, and of the 2 of a writer. An inserted part can wait for 1 MiB more on the link, and the chunks in flight can take 32 MiB instead of 16. |
 | A received part is aligned in memory, and written without a copy | A follower's file threads took 1.75 ms instead of 3.38 in one pair. It needs TLS, because the offset travels in the unused checksum field. |
 | Polls of the store come in ten slots of the wall clock | See [etcd's CPU](etcd-cpu.md#polls-in-slots). |
 

@@ -65,7 +65,7 @@ TEST_F(MergeThroughput, BacklogWithoutInsertsIsCopiedAtTheSendBandwidth) {
 }
 
 TEST_F(MergeThroughput, CopyThatMakesProgressOutlastsItsTimeout) {
-  options.replica.fetch_chunk_bytes = 200;
+  options.replica.fetch_chunk_bytes = 400;
   start_cluster();
   set_merges_paused(true);
   insert_pieces(kNodeA, kFanIn, 800);
@@ -187,6 +187,67 @@ TEST_F(MergeThroughput, SlowCopyDoesNotDelayTheNextMerge) {
     return message.type == MessageType::kFetchPart && message.is_reply ? 3s : 0s;
   });
   EXPECT_LE(measure_max_part_count(60s), 8 * kFanIn);
+  expect_convergence();
+}
+
+TEST_F(MergeThroughput, BacklogOnSlowLinkIsCopiedWithoutChunkTimeouts) {
+  constexpr uint64_t kRunCount = 10;
+  options.replica.fetch_chunk_bytes = 5000;
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, kRunCount * 128, 100);
+  // Several merges start before the first result exists.
+  cluster->set_work_delays(kNodeA, {.merge_run_time = 500ms});
+  TimePoint link_free_time;
+  Duration max_chunk_latency{};
+  uint64_t chunk_count = 0;
+  cluster->intercept_messages([&](const NetworkMessage& message) -> Duration {
+    if (message.type != MessageType::kFetchPart || !message.is_reply) return 0s;
+    ++chunk_count;
+    link_free_time = std::max(link_free_time, cluster->get_time()) + 800ms;
+    max_chunk_latency = std::max(max_chunk_latency, link_free_time - cluster->get_time());
+    return link_free_time - cluster->get_time();
+  });
+  set_merges_paused(false);
+  wait_until([&] { return count_entries(EntryType::kMergeParts) >= kRunCount; }, 5min);
+  // The timeout of a chunk.
+  EXPECT_LT(max_chunk_latency, 4s);
+  EXPECT_LE(count_sent_bytes(kNodeA, TransferPurpose::kMerge), chunk_count * options.replica.fetch_chunk_bytes);
+  EXPECT_EQ(count_sent_bytes(kNodeB, TransferPurpose::kMerge), 0);
+  cluster->intercept_messages([](const NetworkMessage&) -> Duration { return 0s; });
+  expect_convergence();
+}
+
+TEST_F(MergeThroughput, UnloggedResultsLeaveScarceDiskSpaceToInserts) {
+  constexpr uint64_t kRunCount = 6;
+  options.replica.fetch_chunk_bytes = 10'000;
+  start_cluster();
+  set_merges_paused(true);
+  insert_pieces(kNodeA, kRunCount * 128, 2000);
+  cluster->run_for(1s);
+  const uint64_t run_bytes = get_status(kNodeA).target_byte_count / kRunCount;
+  std::map<NodeId, uint64_t> earlier_used_bytes;
+  for (const NodeId node : cluster->get_nodes()) {
+    earlier_used_bytes[node] = cluster->get_disk(node).get_used_bytes();
+    cluster->get_disk(node).set_capacity(earlier_used_bytes[node] + options.replica.reserved_disk_bytes +
+                                         (kRunCount * run_bytes));
+  }
+  // B is asked to help while A's first merge waits for a core.
+  cluster->set_work_delays(kNodeA, {.merge_queue_time = 5s});
+  cluster->intercept_messages([](const NetworkMessage& message) -> Duration {
+    return message.type == MessageType::kFetchPart && message.is_reply ? 3s : 0s;
+  });
+  set_merges_paused(false);
+  cluster->run_for(25s);
+  ASSERT_EQ(count_entries(EntryType::kMergeParts), 0);
+  ASSERT_GT(count_sent_bytes(kNodeA, TransferPurpose::kMerge), 0);
+  EXPECT_EQ(count_sent_bytes(kNodeB, TransferPurpose::kMerge), 0);
+  for (const auto& [node, used_bytes] : earlier_used_bytes)
+    EXPECT_LE(cluster->get_disk(node).get_used_bytes(), used_bytes + run_bytes);
+
+  cluster->intercept_messages([](const NetworkMessage&) -> Duration { return 0s; });
+  cluster->set_work_delays(kNodeA, {});
+  wait_until([&] { return count_entries(EntryType::kMergeParts) >= kRunCount; });
   expect_convergence();
 }
 

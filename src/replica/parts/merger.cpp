@@ -12,8 +12,11 @@ namespace {
 constexpr Duration kFailureBackoff = 3s;
 // A replica that is not the first choice lets a merge wait this long before it asks whether it should take over.
 constexpr Duration kTakeoverDelay = 2s;
-// Most of them wait for a copy or for an idle core. Each takes the disk space of its result.
+// Each takes the disk space of its result.
 constexpr size_t kMaxMergesPerLane = 8;
+// An additional merge needs this many times its sources' bytes above the disk reserve. A lane's unlogged results then
+// leave space for inserts and for the peers' results.
+constexpr uint64_t kAdditionalMergeSpaceFactor = 2 * kMaxMergesPerLane;
 // A lane runs another merge only if none has ended for this long. Short merges thus run one after another, and a burst
 // of their entries does not use up the kInsertStagePositions of an insert.
 constexpr Duration kStartInterval = 100ms;
@@ -69,25 +72,27 @@ Task<> Merger::run_lane(Lane lane) {
 Task<> Merger::dispatch_merges(Lane lane) {
   LaneState& state = lanes_[lane];
   for (state.has_failed = false; !state.has_failed;) {
-    state.is_full = !has_capacity(lane);
+    size_t merge_count = 0;
+    bool waits_for_core = false;
+    bool waits_for_copy = false;
+    for (const RunningMerge& merge : merges_) {
+      if (merge.lane != lane) continue;
+      ++merge_count;
+      waits_for_core |= !*merge.has_started;
+      waits_for_copy |= merge.is_queued;
+    }
+    // A second merge in the scheduler's queue would start no sooner, but a peer may have a core for its run. If the
+    // copies are slower than the merges, further results of any replica would only wait too.
+    state.is_full = waits_for_core && !waits_for_copy;
+    const bool is_blocked =
+        waits_for_core || waits_for_copy || merge_count >= (lane == kRemoteLane ? 1 : kMaxMergesPerLane);
     may_have_helpers_ |= state.is_full && lane != kRemoteLane;
-    const bool may_start_more = state.is_full || co_await try_start_merge(lane);
+    const bool may_start_more = is_blocked || co_await try_start_merge(lane);
     if (std::ranges::count(merges_, lane, &RunningMerge::lane) == 0) break;
     co_await state.merge_ended.wait_for_notification(core_.context.get_time() +
                                                      (may_start_more ? kStartInterval : kSelectionInterval));
   }
   state.is_full = false;
-}
-
-// A second merge in the scheduler's queue would start no sooner, and a peer may have a core for its run.
-bool Merger::has_capacity(Lane lane) const {
-  size_t merge_count = 0;
-  for (const RunningMerge& merge : merges_) {
-    if (merge.lane != lane) continue;
-    if (!*merge.has_started || lane == kRemoteLane) return false;
-    ++merge_count;
-  }
-  return merge_count < kMaxMergesPerLane;
 }
 
 Task<bool> Merger::try_start_merge(Lane lane) {
@@ -96,7 +101,9 @@ Task<bool> Merger::try_start_merge(Lane lane) {
   if (!share) co_return false;
   auto sources = select_sources(lane, *share);
   if (sources.empty()) co_return false;
-  merges_.push_back({lane, {sources.front().part.blocks.first, sources.back().part.blocks.last}, sources.size() == 1});
+  const BlockRange blocks{sources.front().part.blocks.first, sources.back().part.blocks.last};
+  const bool is_additional = share->is_helper || std::ranges::count(merges_, lane, &RunningMerge::lane) > 0;
+  merges_.push_back({lane, blocks, sources.size() == 1, is_additional});
   tasks_.spawn_task(run_merge(std::prev(merges_.end()), std::move(sources)));
   co_return true;
 }
@@ -104,7 +111,7 @@ Task<bool> Merger::try_start_merge(Lane lane) {
 Task<> Merger::run_merge(std::list<RunningMerge>::iterator merge, std::vector<VisiblePart> sources) {
   NodeContext& context = core_.context;
   LaneState& state = lanes_[merge->lane];
-  const Status status = co_await merge_sources(std::move(sources), merge->has_started);
+  const Status status = co_await merge_sources(*merge, std::move(sources));
   state.problem = status ? "" : status.get_error().message;
   state.has_failed |= !status;
   if (!status && status.get_error().code != ErrorCode::kConflict) {
@@ -257,7 +264,27 @@ Task<std::optional<Merger::MergeShare>> Merger::check_merge_ownership(Lane lane)
   co_return share;
 }
 
-Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources, std::shared_ptr<std::atomic<bool>> has_started) {
+// Concurrent copies would each queue a chunk on the link, and on a slow one all would time out. So a lane copies
+// several results at a time only if together they fit in one chunk. A single copy fills a fast link by its read-ahead.
+Task<> Merger::wait_for_copy_slot(RunningMerge& merge, uint64_t byte_count) {
+  const auto has_copy_slot = [&] {
+    uint64_t other_byte_count = 0;
+    bool is_earlier = true;
+    for (const RunningMerge& other : merges_) {
+      is_earlier &= &other != &merge;
+      if (other.lane != merge.lane) continue;
+      if (is_earlier && other.is_queued) return false;
+      other_byte_count += other.copied_byte_count;
+    }
+    return other_byte_count == 0 || other_byte_count + byte_count <= core_.context.options.fetch_chunk_bytes;
+  };
+  merge.is_queued = true;
+  while (!has_copy_slot()) co_await lanes_[merge.lane].merge_ended.wait_for_notification(kNoDeadline);
+  merge.is_queued = false;
+  merge.copied_byte_count = byte_count;
+}
+
+Task<Status> Merger::merge_sources(RunningMerge& merge, std::vector<VisiblePart> sources) {
   NodeContext& context = core_.context;
   if (std::ranges::none_of(core_.log.list_peers(), [&](NodeId peer) { return context.network.is_responsive(peer); })) {
     co_return make_error(ErrorCode::kNotEnoughReplicas, "no peer is reachable to stage the result");
@@ -271,11 +298,14 @@ Task<Status> Merger::merge_sources(std::vector<VisiblePart> sources, std::shared
     sources[0] = std::move(*local);
   }
   const PartId id(context.runtime.draw_random());
-  const auto merged = co_await write_merged_file(core_, id, std::move(sources), std::nullopt, std::move(has_started));
+  const uint64_t space_factor = merge.is_additional && !merge.is_rewrite ? kAdditionalMergeSpaceFactor : 0;
+  const auto merged =
+      co_await write_merged_file(core_, id, std::move(sources), std::nullopt, merge.has_started, space_factor);
   // The merges that hold the disk space will end, so this is no reason for a takeover.
   if (!merged && merged.get_error().code == ErrorCode::kOverloaded)
     co_return Error{ErrorCode::kConflict, merged.get_error().message};
   if (!merged) co_return merged.get_error();
+  co_await wait_for_copy_slot(merge, merged->summary.byte_count);
   if (generation != core_.log.get_generation()) co_return make_error(ErrorCode::kConflict, "the log was replaced");
   // Interleaved rows can take more bytes than their sources. A rewrite is exempt, because a deletion waits for it.
   if (source_parts.size() > 1 && merged->summary.byte_count > context.options.merge_policy.max_part_bytes) {

@@ -52,19 +52,24 @@ class Merger {
     Lane lane;
     BlockRange blocks;
     bool is_rewrite;
+    // Not the owner's only merge of this lane at its start.
+    bool is_additional;
+    // Its result is written, and waits for the copies of the lane's other results to end.
+    bool is_queued = false;
+    // The size of its result, from the start of the copy.
+    uint64_t copied_byte_count = 0;
     std::shared_ptr<std::atomic<bool>> has_started = std::make_shared<std::atomic<bool>>(false);
   };
   // What the other replicas leave to this one.
   struct MergeShare {
     std::vector<BlockRange> peer_ranges;
-    // An earlier replica owns the merges, but its lane is full.
+    // An earlier replica owns the merges, but has no core for them.
     bool is_helper = false;
   };
 
   Task<> run_lane(Lane lane);
   // Returns once the lane has no merge left, or one has failed.
   Task<> dispatch_merges(Lane lane);
-  bool has_capacity(Lane lane) const;
   Task<bool> try_start_merge(Lane lane);
   Task<> run_merge(std::list<RunningMerge>::iterator merge, std::vector<VisiblePart> sources);
   std::vector<std::span<const LoggedPart>> list_runs(const MergeShare& share) const;
@@ -73,7 +78,8 @@ class Merger {
   // Yields std::nullopt if an earlier replica runs all merges of `lane`.
   Task<std::optional<MergeShare>> check_merge_ownership(Lane lane);
   Task<Result<VisiblePart>> download_source(VisiblePart source);
-  Task<Status> merge_sources(std::vector<VisiblePart> sources, std::shared_ptr<std::atomic<bool>> has_started);
+  Task<Status> merge_sources(RunningMerge& merge, std::vector<VisiblePart> sources);
+  Task<> wait_for_copy_slot(RunningMerge& merge, uint64_t byte_count);
   Task<Status> commit_merge(Proposal proposal);
 
   ShardCore& core_;

@@ -26,7 +26,7 @@ MergeSpaceReservation::MergeSpaceReservation(std::atomic<uint64_t>& total_bytes,
 
 Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources,
                                            std::optional<PartSummary> expected,
-                                           std::shared_ptr<std::atomic<bool>> has_started) {
+                                           std::shared_ptr<std::atomic<bool>> has_started, uint64_t space_factor) {
   if (const Status status = core.masks.attach_current_masks(sources); !status) co_return status.get_error();
   MergeSize size;
   MergeOptions options;
@@ -42,11 +42,15 @@ Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vect
   const auto summary = co_await run_work(
       core.context.runtime, size.is_small() ? WorkClass::kSmallMerge : WorkClass::kLargeMerge,
       [&file_system = core.context.file_system, sources, expected, options, writer, is_cancelled, path = core.path,
-       size, has_started, merging_byte_count = core.context.merging_byte_count,
+       size, has_started, space_factor, merging_byte_count = core.context.merging_byte_count,
        reserved_bytes = core.context.options.reserved_disk_bytes] {
         if (has_started) *has_started = true;
-        const MergeSpaceReservation reservation(*merging_byte_count, size, file_system.get_free_bytes(path),
-                                                reserved_bytes, path);
+        const uint64_t free_bytes = file_system.get_free_bytes(path);
+        if (const uint64_t required_bytes = reserved_bytes + (space_factor * size.byte_count);
+            space_factor > 0 && free_bytes < required_bytes) {
+          throw_failure(ErrorCode::kOverloaded, "an additional merge in {} needs {} free bytes", path, required_bytes);
+        }
+        const MergeSpaceReservation reservation(*merging_byte_count, size, free_bytes, reserved_bytes, path);
         std::vector<std::unique_ptr<PartInput>> files;
         files.reserve(sources.size());
         for (const VisiblePart& source : sources) {

@@ -48,8 +48,10 @@ struct MergedFile {
 
 // Merges `sources`, without their masked rows, into a new file for part `id`. If a source cannot be read, the sources
 // are verified. Fails with kConflict if the result differs from `expected`. Sets `has_started` once it has a core.
+// Fails with kOverloaded unless `space_factor` times the sources' bytes are free above the disk reserve.
 Task<Result<MergedFile>> write_merged_file(ShardCore& core, PartId id, std::vector<VisiblePart> sources,
                                            std::optional<PartSummary> expected = std::nullopt,
-                                           std::shared_ptr<std::atomic<bool>> has_started = nullptr);
+                                           std::shared_ptr<std::atomic<bool>> has_started = nullptr,
+                                           uint64_t space_factor = 0);
 
 }  // namespace wintrail

@@ -8,8 +8,6 @@ namespace {
 constexpr Duration kPinTime = 10s;
 // Shorter than the receiver's timeout, so that budget is not spent on a reply that nobody waits for.
 constexpr Duration kBudgetTimeout = 2s;
-// Each chunk of a merge result wakes both nodes several times. This makes it as large as a busy shard's inserted part.
-constexpr uint64_t kStagingChunkFactor = 2;
 
 }  // namespace
 
@@ -38,9 +36,9 @@ Task<Result<FetchPartReply>> PartSender::serve_fetch(NodeId sender, FetchPartReq
 
   SendBudget& budget = request.is_staging ? context.staging_budget : context.send_budget;
   // The staging budget varies, and a chunk of another size voids the receiver's read-ahead.
-  const uint64_t chunk_bytes = request.is_staging ? std::min(kStagingChunkFactor * context.options.fetch_chunk_bytes,
-                                                             std::bit_floor(budget.get_max_chunk_bytes()))
-                                                  : context.get_max_chunk_bytes();
+  const uint64_t chunk_bytes =
+      request.is_staging ? std::min(context.options.fetch_chunk_bytes, std::bit_floor(budget.get_max_chunk_bytes()))
+                         : context.get_max_chunk_bytes();
   const uint64_t byte_count = std::min(part.summary.byte_count - request.offset, chunk_bytes);
   if (byte_count < part.summary.byte_count) pins_[part.id] = {file, context.get_time() + kPinTime};
   if (!co_await budget.acquire_bytes(request.purpose, byte_count, context.get_time() + kBudgetTimeout)) {
