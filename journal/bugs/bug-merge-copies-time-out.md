@@ -20,5 +20,8 @@ It asks for help only if a merge waits for a core and no result waits for its tu
 
 **Cost.** The [wake-ups](../node-wake-ups.md) that the larger chunks saved are back; their CPU time was not measured. As with serial merges, the copies of different shards and lanes still share a link without a common bound below 16 chunks for each receiver.
 
-**Test.** `MergeThroughput.BacklogOnSlowLinkIsCopiedWithoutChunkTimeouts`. The tester's script now passes: no refusal, one failed merge, and acknowledgements within 2.4 s.
+**Test.** `MergeThroughput.BacklogOnSlowLinkIsCopiedWithoutChunkTimeouts`. The tester's script passed twice, without a refusal, and with acknowledgements within 2.4 and 1.9 s. Serial merges, beside the second run, had 1.7 s.
 `CopyThatMakesProgressOutlastsItsTimeout` now sets a chunk size of 400 bytes instead of 200, which the sender had doubled, so its workload is the same.
+
+**What remains.** One merge failed in the first run and four in the second, against none with serial merges. In each run the first failure came when neither peer replied in time on the full link. The next
+replica then merged too, and about a quarter more bytes were sent. Probably the results that wait for their turn fail together during such a verdict; that was not confirmed.
