@@ -26,6 +26,22 @@ RoutingEntry make_fence_entry(const ClusterMap& map, RoutingVersion previous_ver
   return entry;
 }
 
+// Succeeds once the log has every entry that was confirmed before the call: of the two replicas that hold such an
+// entry, one is this replica or the peer.
+Task<Status> catch_up_with_quorum(ShardCore& core) {
+  const ReplicaSet replicas = core.log.get_state().replicas;
+  const auto history = get_history(core.log);
+  for (const NodeId peer : core.order_by_responsiveness(replicas)) {
+    if (peer == core.context.node) continue;
+    const auto reply = co_await core.follower.sync_with_peer(peer);
+    const ShardState& state = core.log.get_state();
+    if (state.replicas != replicas || !state.previous_replicas.empty() || history != get_history(core.log)) break;
+    if (reply && reply->is_current && reply->epoch == core.log.get_epoch()) co_return core.log.check_participation();
+  }
+  co_return make_error(ErrorCode::kReplicaBehind, "node {} cannot verify that its log of shard {} is up to date",
+                       core.context.node, core.shard);
+}
+
 }  // namespace
 
 RoutingLog::RoutingLog(ShardCore& core, Quorum& quorum, Deduplicator& deduplicator, KeyRenewer& key_renewer)
@@ -106,9 +122,10 @@ Task<Result<KeyFilter>> RoutingLog::read_key_filter(RoutingVersion fence_version
 
 Task<Result<RoutingVersion>> RoutingLog::serve_change(ChangeRoutingRequest request) {
   const TimePoint deadline = core_.context.get_time() + kChangeTimeout;
-  // The confirmation also brings the entries that this replica lacks.
   Status status = core_.check_proposal();
   if (status) status = co_await quorum_.confirm_blocks({}, deadline);
+  // A confirmation can succeed on a stale head, because ShardLog::may_take_peer_entries refuses some routing entries.
+  if (status) status = co_await catch_up_with_quorum(core_);
   if (status && request.prepares_growth)
     status = check_give_up_recorded(core_.log.get_state(), *core_.context.directory.get_map());
   while (status && request.change && get_routing().changes.size() < request.version.value) {
