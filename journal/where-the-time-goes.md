@@ -207,3 +207,62 @@ One storage machine and one gateway were also profiled, for 30 to 40 s each.
   The one-host benchmark holds two minutes of lines, so none of its gains in the workers addresses that. A third of the workers' time is in `pread`, and over a fifth in the id indexes.
 - **110,000 lines per CPU-second would allow 18.2 cores in all, and ingest alone takes 13.2.** The queries would have to cost a third of what they do.
 - **The machines are idle for two thirds of the time, and the tails follow the time that other tenants take.** Hedging hides one slow replica, but not a slow gateway or generator.
+
+## Release 0.5.0 on a quarter of the size
+
+`eb7f88b1` and 0.4.0 alternated on the [cluster of the seals' phases](seal-phases.md#on-separate-machines), three times each, for 116 s. Queries began at second 30, and one of the three gateways was killed at second 92.
+Each release ran with its own setting for huge pages. **The full size was not run.** No line was lost or duplicated, no answer was wrong, and no query failed.
+
+Other tenants took 2 to 4.7 of the gateways' 12 cores. One generator sent 0.8 to 11 s late in every run, so the latencies are those of the other two. The limits are those of the first table, divided by four.
+
+| | 0.4.0 | 0.5.0 | Limit |
+|---|--:|--:|--:|
+| Cores of the nodes, seconds 8 to 30, without queries | 2.76, 2.51, 2.48 | 2.46, 2.23, 2.36 | 0.58 |
+| Seconds 40 to 90, with queries and merges | 4.39, 4.26, 4.12 | 4.24, 3.98, 4.09 | 0.83 |
+| Acknowledgement p50 there, ms | 974 to 1,032 | 802 to 966 | 480 |
+| p99 | 1,196 to 1,392 | 1,245 to 2,097 | 930 |
+| Maximum in the first 20 s | 1,583 to 2,264 | 1,355 to 2,141 | |
+| Maximum after the gateway's death | 1,284 to 2,162 | 1,271 to 1,856, and once 4,142 | |
+| Newest-N p50; p99 | 19 to 44; 91 to 315 | 25 to 36; 124 to 243 | 8 |
+| A ping from a gateway to a storage machine, p50; p99 | 4 to 9; 30 to 101 | 4 to 7; 53 to 83 | |
+
+| Cores, median run, without; with queries | 0.4.0 | 0.5.0 |
+|---|--:|--:|
+| Gateways' event loops | 0.76; 0.91 | 0.69; 0.83 |
+| Gateways' decoding, sockets and compression on workers | 0.33; 0.29 | 0.27; 0.31 |
+| Storage nodes' event loops | 0.57; 1.18 | 0.51; 1.11 |
+| Files and transfers | 0.13; 0.17 | 0.11; 0.20 |
+| Seals | 0.34; 0.34 | 0.34; 0.36 |
+| First merges | 0.19; 0.53 | 0.22; 0.51 |
+| Storage nodes' query workers, which also serve the status | 0.17; 0.73 | 0.13; 0.73 |
+
+The 2,097 ms came with a lag of 1.1 s at that generator. The 4.1 s lasted three seconds at both generators, without a line in any node's log, and was not traced.
+
+These runs hold a minute of lines. For an hour's, `measure_shard_mix.py` ran both releases side by side on a busy host, three times for 30 s. A request took the workers 1.33, 1.29 and 1.25 ms, against 2.35, 1.72 and 1.63 ms, and half as many reads.
+
+### What each change gained
+
+The figures are from each page's own runs, mostly on a busy host. The last column scales them to the full size, and is an estimate.
+
+| Change | By itself | Cores |
+|---|---|--:|
+| [A faster codec between sites, and fewer copies](row-compression.md) | 470 ns a line | 0.9 |
+| [Fewer wake-ups](node-wake-ups.md), and [polls in slots](etcd-cpu.md) | A follower wakes 15 times a second instead of 28; etcd takes a quarter less | 1.0 |
+| [One id segment a part, and the late lease](id-lookups.md) | An absent id takes 0.27 ms instead of 0.62 | 1.3 |
+| [Cached fragments for word searches](word-searches.md) | All services: 113 to 30 ms; one service: 8.5 to 2.2 ms | 2.2 |
+| [Summaries of parts](part-summaries.md) | A new count of all services: 18.5 to 6.4 ms | None in this mix |
+| [Percentiles](one-service-aggregations.md) | 5.7 to 4.1 ms | 0.2 |
+| [Pairs of requests](request-pairing.md) | A fifth of the loops' time for queries. Removed. | |
+| [Earlier hedges](query-hedging.md#short-pauses) | Newest-N p99 under pauses: 45 to 35 ms | |
+| [Adjacent seal phases](seal-phases.md) | Acknowledgement p50: 970 to 750 ms | |
+
+### What stands in the way
+
+- **110,000 lines per CPU-second is out of reach of these changes.** The single gains add up to 5.6 of 27.9 cores, but the runs of the whole show less: a tenth of ingest, a quarter of the query workers, and little of the queries' loops.
+  That predicts about 24 cores, or 83,000 lines per CPU-second.
+- **A shard request's messages.** They cost the storage loops 0.57 ms before and after, half of it for the freshness probe. Every way that we found to share a probe either delays requests, or needs a clock.
+- **Seals and merges, 4.3 cores, did not change.** Second merges decode what they could copy, and rollups are built from decoded rows again.
+- **Newest-N and the first run of a service's aggregation decode whole granules for a few rows,** and a word in real logs is 81% zstd. Both need a new layout of granules.
+- **The tails are the machines'.** A bare ping between them had a p99 of 14 to 115 ms, and a newest-N query makes three round trips in a row, of which the client's cannot be hedged. In the runs that had pings, its p99 was
+  about two to four times theirs, and never within the 50 ms.
+- **An acknowledgement waits for the slowest commit of all shards,** which added about 250 ms to the wait for the seal.
