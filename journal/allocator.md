@@ -128,7 +128,7 @@ jemalloc trims a thread's cache after every 64 KiB that the thread allocates, so
 `tcache_gc_incr_bytes` at 16 MiB, the allocator's time fell from 100 to 85 ns a line, in one run side by side. A larger `tcache_max` and more
 slots gained nothing further, and took more memory.
 
-## No huge pages by default
+## An attempt without huge pages
 
 The tail of the newest-N query led back here. A profile showed threads in `do_huge_pmd_anonymous_page` for 30 to 40 ms at a time. These virtual machines report
 free blocks of 2 MiB to their host, which must supply the memory again at the next write. In a loop that touched 200 new huge pages, the median one took 24 ms, and
@@ -154,7 +154,7 @@ Neither the main job on one host nor a full hour was run with both settings.
 
 | Option | Verdict |
 |---|---|
-| **Leave huge pages to the kernel's default** | **Chosen.** A latency limit must not depend on when a node grows. |
+| Leave huge pages to the kernel's default | Chosen at first, and undone after the runs of the next section. |
 | Write to spare huge pages ahead of need, on a thread of low priority | Not built. It would keep the CPU cost, and jemalloc does not tell which extent it will use next. |
 | Time a first write, and turn huge pages off if it is slow | Not built. A recycled page passes that test. |
 
@@ -172,3 +172,8 @@ The machines and the load are those of [the seals' phases](seal-phases.md). The 
 | There, newest-N p99, ms | **541**, 52, 60 | 90, 70, 52 |
 
 The separate machines' figures follow their stolen time, and do not rank the two. On one host, huge pages gain a tenth once the host backs the guest's memory. The bold run was the first on a new virtual machine.
+
+A later build ran the main job for 66 s with faults, and this time the kernel's default met the new virtual machine: 114,000 lines per CPU-second, with a newest-N p99 of 270 ms. So untouched memory costs as much in small pages.
+Its next runs gave 160,000 and 155,000, against 163,000, 166,000 and 158,000 with huge pages. On separate machines, the storage nodes took 2.50 and 2.62 cores with them, and 2.66 without.
+
+**So nodes ask for huge pages again.** Small pages won only on a busy guest that had fragments to reuse. On a host that reclaims the guest's free memory, `MALLOC_CONF=thp:default` may still help.

@@ -4,13 +4,12 @@
 // - oversize_threshold, dirty_decay_ms: by default, freed buffers are unmapped and fault in again at each reuse, even
 //   under steady load. A node returns them in release_free_memory instead.
 // - narenas: a buffer freed by one thread pool is reused by the others, instead of staying resident in each arena.
+// - thp: rows wait a second in hundreds of megabytes, and huge pages spare their readers most TLB misses.
 // - tcache_gc_incr_bytes: by default each large buffer triggers a trim of the thread's cache of small objects.
 // - tcache_nslots_small_max, lg_tcache_nslots_mul: a query of all shards creates thousands of coroutine frames at once.
-// Huge pages are left to the kernel's default. With thp:always, steady ingest takes 3 to 5% less CPU time, but in a
-// virtual machine whose host reclaims free memory, the first write to each one can stop an event loop for over 20 ms.
 extern "C" {
 const char* malloc_conf =
-    "oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:0,narenas:2,tcache_gc_incr_bytes:16777216,"
+    "oversize_threshold:0,dirty_decay_ms:-1,muzzy_decay_ms:0,narenas:2,thp:always,tcache_gc_incr_bytes:16777216,"
     "tcache_nslots_small_max:2048,lg_tcache_nslots_mul:3";
 }
 
