@@ -211,7 +211,7 @@ One storage machine and one gateway were also profiled, for 30 to 40 s each.
 ## Release 0.5.0 on a quarter of the size
 
 `eb7f88b1` and 0.4.0 alternated on the [cluster of the seals' phases](seal-phases.md#on-separate-machines), three times each, for 116 s. Queries began at second 30, and one of the three gateways was killed at second 92.
-Each release ran with its own setting for huge pages. **The full size was not run.** No line was lost or duplicated, no answer was wrong, and no query failed.
+This build of 0.5.0 used no huge pages, which [cost it about 4%](allocator.md#huge-pages-on-separate-machines-and-on-one-host), and fetched merge results in chunks of 2 MiB. **The full size was not run.** No line was lost or duplicated, no answer was wrong, and no query failed.
 
 Other tenants took 2 to 4.7 of the gateways' 12 cores. One generator sent 0.8 to 11 s late in every run, so the latencies are those of the other two. The limits are those of the first table, divided by four.
 
@@ -266,3 +266,24 @@ The figures are from each page's own runs, mostly on a busy host. The last colum
 - **The tails are the machines'.** A bare ping between them had a p99 of 14 to 115 ms, and a newest-N query makes three round trips in a row, of which the client's cannot be hedged. In the runs that had pings, its p99 was
   about two to four times theirs, and never within the 50 ms.
 - **An acknowledgement waits for the slowest commit of all shards,** which added about 250 ms to the wait for the seal.
+
+## Release 0.5.0 on one host
+
+`eb7f88b1` and 0.4.0 alternated on 32 vCPUs of a Zen 3, with 9 nodes and 60 shards. That build left huge pages off, so it also ran with them, as the release does. Its first job was the machine's first.
+The vCPUs waited 24, 11 and 931 s for the host in its three rounds, and 2, 5 and 410 s in those of 0.4.0. No run lost a line or gave a wrong answer.
+
+| | Thousand lines per CPU-second | Acknowledgement p50, ms | p99 | Maximum | Newest-N p99 |
+|---|---|---|---|---|---|
+| 66 s with faults: 0.4.0 | 176, 183, 139 | 956, 952, 2,073 | 1,249, 1,083, 4,325 | 2,052, 2,037, 8,709 | 60, 49, 164 |
+| 0.5.0 | 163, 166, 158 | 732, 730, 782 | 1,208, 1,147, 5,333 | 2,248, 2,268, 6,020 | 65, 75, 217 |
+| 0.5.0 without huge pages | 114, 160, 155 | 1,019, 752, 750 | 2,175, 1,288, 1,165 | 2,861, 2,097, 2,001 | 270, 91, 77 |
+| 30 s of new queries: 0.4.0 | 121, 121, 116 | 978, 994, 1,061 | 1,995, 1,415, 3,392 | 2,184, 1,599, 3,713 | 166, 107, 81 |
+| 0.5.0 without huge pages | 153, 137, 93 | 728, 730, 18,088 | 1,202, 1,184, 19,956 | 1,862, 1,344, 20,311 | 141, 128, 1,354 |
+
+In the last of those runs, 103 queries failed. Their errors were not kept.
+
+**The main job is 0.92 times as efficient as 0.4.0 there, against a target of 1.25, and new queries 1.2 times, against 1.5.** The changes aim at an hour of lines, at traffic between sites, and at nodes with one replica, and this job has none of the three.
+
+Clusters of 3 nodes and 9 shards, side by side for one run of 50 s, gave 173,000 for 0.4.0, 165,000 for `8788ccc4`, and 171,000 after the work on speed. So the correctness fixes cost about 5%, and this work won most of that back. In their
+profiles, first merges have taken 18% longer since those fixes, which was not traced. The rest of the loss at 60 shards matches the 4% that [adjacent seals](seal-phases.md#on-one-host) cost on shared cores, and they also lengthen newest-N's tail there.
+They stay because the main job is measured on separate machines, where neither cost showed. If the full size shows no shorter acknowledgements, or a longer p99, `select_seal_phases` should return the staggered phases again.
