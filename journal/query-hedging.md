@@ -81,7 +81,7 @@ On real processes, the chosen version ran beside the same build without these ch
 
 In the earlier runs, on a busier machine, stalls of 0.1 to 25 s hit both versions at once, and decided the p99.
 
-The changes to probes and to requests were not measured apart. Tails also have a cause outside this path: [the first write to a huge page](allocator.md#no-huge-pages-by-default) took 24 ms.
+The changes to probes and to requests were not measured apart. Tails also have a cause outside this path: [the first write to a huge page](allocator.md#an-attempt-without-huge-pages) took 24 ms.
 
 ### What stands in the way
 
